@@ -5,7 +5,7 @@ import functools
 import os
 import subprocess
 import sys
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from common.settings import HARNESS, args
@@ -40,10 +40,26 @@ def launch(log: Path, *words: object, env: Environment = {}, session: bool = Fal
         )
 
 
-async def hollowmere(*words: object) -> str:
+@functools.cache
+def own_keyring() -> list[str]:
+    """The words that run a command with this plan's own kernel keyring, or none if user namespaces are not allowed.
+
+    A command leaves there who has seen its address, for the next one. A network namespace does not separate keyrings,
+    and all plans use the same addresses, so one plan's guards would count against another whose far ends they are.
+    """
+    holder = subprocess.Popen(
+        ["unshare", "--map-root-user", *tied("sh", "-c", "echo; exec sleep infinity")],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+    )
+    has_started = holder.stdout and holder.stdout.readline()
+    return ["nsenter", "--user", "--preserve-credentials", "--target", str(holder.pid)] if has_started else []
+
+
+async def hollowmere(*words: object, wrap: Sequence[str] = ()) -> str:
     """The output of a command that sets something up. It is not judged, and must succeed."""
     child = await asyncio.create_subprocess_exec(
-        *tied(args.hollowmere, *words), stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+        *wrap, *tied(args.hollowmere, *words), stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE
     )
     out, err = await child.communicate()
     if child.returncode:

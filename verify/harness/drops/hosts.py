@@ -10,7 +10,7 @@ from common.application import address, ask
 from common.disks import fresh
 from common.history import note, now, span
 from common.needles import Needles
-from common.processes import hollowmere
+from common.processes import hollowmere, own_keyring
 from common.routers import RouterProcess, every_router
 from common.settings import args, evil
 from router.backbone import cut_off, machine
@@ -35,7 +35,8 @@ class Group:
         self.token_file = self.folder / "tokens/all.token"
 
     async def _operate(self, *words: object, online: bool = False) -> None:
-        await hollowmere("mail-hosts", *words, "--dir", self.folder, *["--bootstrap", args.out / "bootstrap"] * online)
+        joining = ["--bootstrap", args.out / "bootstrap"] * online
+        await hollowmere("mail-hosts", *words, "--dir", self.folder, *joining, wrap=own_keyring())
 
     async def found(self) -> None:
         await self._operate("found", "--wait-minutes", 0, online=True)

@@ -4,7 +4,7 @@ import re
 
 from common.disks import mount
 from common.history import history
-from common.processes import hollowmere
+from common.processes import hollowmere, own_keyring
 from common.settings import args
 from router.backbone import await_lists
 from router.state import Router, run
@@ -14,7 +14,7 @@ TAKE_DISKS = r"wipe(?!-)|rollback|half(?!-)|surge-|alone|bootstrap|isolated"
 
 
 async def operate(*words: object) -> str:
-    return await hollowmere("mail-hosts", *words, "--dir", args.out / "group")
+    return await hollowmere("mail-hosts", *words, "--dir", args.out / "group", wrap=own_keyring())
 
 
 async def plan_hosts() -> None:
