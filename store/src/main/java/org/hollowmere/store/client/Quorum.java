@@ -2,6 +2,7 @@ package org.hollowmere.store.client;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +24,10 @@ import org.hollowmere.store.record.Refusal;
  * @param failures of the others
  */
 public record Quorum(Map<Address, Standing> standings, Map<Address, Refusal> failures) {
+    public Quorum {
+        assert Collections.disjoint(standings.keySet(), failures.keySet());
+    }
+
     public Assurance assurance() {
         Assurance best = standings.isEmpty() ? Assurance.NONE : Assurance.ONE_HOST;
         int confirming = 0;

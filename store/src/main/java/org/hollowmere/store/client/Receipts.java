@@ -20,6 +20,10 @@ import org.hollowmere.store.record.Refusal;
  * @param holdings of each of those
  */
 public record Receipts(Quorum answered, Map<Address, List<Holding>> holdings) {
+    public Receipts {
+        assert holdings.keySet().containsAll(answered.standings().keySet());
+    }
+
     /** The hosts of which that is true. For the others, it has their refusal. */
     public Quorum where(int index, Predicate<Holding> test) {
         return answered.without(host -> {

@@ -166,6 +166,7 @@ final class RecordTable implements Holdings, Closeable {
     }
 
     void transaction(Database.Changes changes) throws IOException {
+        assert !database.isInTransaction() : "the outer transaction would lose its undo list";
         adjustBallast();
         undo.clear();
         unwantedFiles.clear();
@@ -195,7 +196,9 @@ final class RecordTable implements Holdings, Closeable {
 
     /** In a transaction. It takes the place of a lower version. */
     void put(Entry entry) throws IOException {
+        assert database.isInTransaction();
         Optional<Row> old = row(entry.id());
+        assert old.isEmpty() || old.get().version() < entry.version() : "a record would go back";
         if (old.isPresent()) erase(old.get());
         // Damage may have taken a record's row, and left the count of chunks that are gone.
         if (entry.chunks().count() > 0 && progress(entry.id()).count > 0)
@@ -210,6 +213,7 @@ final class RecordTable implements Holdings, Closeable {
 
     /** In a transaction. */
     void erase(Row row) throws IOException {
+        assert database.isInTransaction();
         count(row.account(), -1, -row.size() - progress(row).bytes);
         measured.computeIfPresent(new Part(row.box(), row.kind()), (_, sum) -> sum - row.size());
         database.update("DELETE FROM records WHERE position = ?", row.position());
@@ -222,6 +226,7 @@ final class RecordTable implements Holdings, Closeable {
     /** In the transaction that has put those rows. Unless another then settles them, they are erased before any use. */
     void markProvisional(List<Long> positions) throws IOException {
         if (positions.isEmpty()) return;
+        assert database.isInTransaction() && provisional.isEmpty() : "earlier rows would never be settled";
         provisional = positions;
         database.updateBookkeeping("REPLACE INTO label VALUES (1, ?)", (Object) toBytes(positions));
     }
@@ -242,6 +247,7 @@ final class RecordTable implements Holdings, Closeable {
     /** In a transaction. With no day to keep them until, the chunks are deleted. */
     void setProgress(Entry entry, int count, int keepUntil) throws IOException {
         Chunks chunks = entry.chunks();
+        assert database.isInTransaction() && count >= 0 && count <= chunks.count();
         long length = count == 0 ? 0 : (long) (count - 1) * chunks.length(0) + chunks.length(count - 1);
         count(entry.account(), 0, length - progress(entry.id()).bytes);
         var progress = new Progress(count, length, count == chunks.count() ? Entry.NEVER : keepUntil);

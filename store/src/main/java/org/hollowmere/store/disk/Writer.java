@@ -125,6 +125,7 @@ public final class Writer {
     }
 
     private static void settle(List<Job> jobs) {
+        assert jobs.stream().allMatch(job -> job.result != null);
         for (Job job : jobs) job.isSettled = true;
     }
 
@@ -156,6 +157,7 @@ public final class Writer {
             failedAt = OptionalLong.of(Platform.current().nanoTime());
             return batch;
         }
+        assert results.size() == batch.size();
         for (int i = 0; i < batch.size(); i++) batch.get(i).result = results.get(i);
         return batch;
     }

@@ -143,6 +143,7 @@ final class Seat {
         stop();
         trust = ofDisk;
         Run run = view().runOf(address).map(last -> last.next(key.seed(), now)).orElse(null);
+        assert run == null || run.compareTo(view().runOf(address).orElseThrow()) > 0;
         if (run != null) learn(view().with(List.of(run)));
         own = run;
     }
@@ -218,6 +219,7 @@ final class Seat {
         round.heard.put(donor, standing);
         if (round.heard.size() < view().runs().size() - 1) return;
         Collection<Standing> donors = round.heard.values();
+        assert !serving && !round.heard.containsKey(address) && round.view.equals(view());
         if (round.isLast) {
             // A donor that is not serving may lack what only it and this host's disk had.
             boolean areFounding = donors.stream().allMatch(Standing::founding);
@@ -300,6 +302,7 @@ final class Seat {
     /** False if its run has ended meanwhile, or its view has changed. */
     synchronized boolean serve(Ready ready) throws IOException {
         if (!readyToServe().equals(Optional.of(ready))) return false;
+        assert round.isLast && round.heard.size() == view().runs().size() - 1 : "it has not copied twice from all";
         trust = Trust.USED;
         views.meet(view().runs());
         serving = true;
