@@ -19,6 +19,7 @@ import org.hollowmere.store.FakeTransports;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.client.Operator;
 import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.View;
@@ -33,31 +34,32 @@ class GroupFolderTest {
         GroupFolder group = GroupFolder.create(folder);
         View before = hostsInANewToken(folder);
 
-        group.replace(0, false);
-        SeatKey newcomer = HostedStore.readKey(group.replace(0, false), MailPolicy.PURPOSE);
+        group.replace(0, Leaving.RETIRED);
+        SeatKey newcomer = HostedStore.readKey(group.replace(0, Leaving.RETIRED), MailPolicy.PURPOSE);
 
         assertThat(hostsInANewToken(folder)).isEqualTo(before);
         group.learn(before, before.hosts()::contains);
-        assertThatThrownBy(() -> group.replace(1, false)).hasMessageContaining("not known to serve");
+        assertThatThrownBy(() -> group.replace(1, Leaving.RETIRED)).hasMessageContaining("not known to serve");
         group.learn(newcomer.view(), newcomer.view().hosts()::contains);
-        assertThat(group.replace(1, false)).hasFileName("host-6.key");
+        assertThat(group.replace(1, Leaving.RETIRED)).hasFileName("host-6.key");
     }
 
     @Test
     void twoHostsThatAreGoneForGoodCanBothBeReplaced(@TempDir Path folder) throws Exception {
         GroupFolder group = GroupFolder.create(folder);
         View before = hostsInANewToken(folder);
-        group.replace(1, false);
+        group.replace(1, Leaving.RETIRED);
 
-        assertThatThrownBy(() -> group.replace(2, false)).hasMessageContaining("add --lost");
-        assertThat(key(group.replace(2, false, true)).view().formers())
+        assertThatThrownBy(() -> group.replace(2, Leaving.RETIRED)).hasMessageContaining("add --lost");
+        assertThat(key(group.replace(2, Leaving.LOST)).view().formers())
                 .containsExactly(before.hosts().get(2));
         assertThat(group.seats().waiting()).map(Seating::number).containsExactly(4, 5);
     }
 
     @Test
     void aSeizedHostIsOustedAtOnce(@TempDir Path folder) throws Exception {
-        SeatKey newcomer = HostedStore.readKey(GroupFolder.create(folder).replace(2, true), MailPolicy.PURPOSE);
+        SeatKey newcomer =
+                HostedStore.readKey(GroupFolder.create(folder).replace(2, Leaving.SEIZED), MailPolicy.PURPOSE);
 
         assertThat(hostsInANewToken(folder).hosts()).contains(newcomer.address());
         assertThat(newcomer.view().formers()).isEmpty();
@@ -67,14 +69,14 @@ class GroupFolderTest {
     void aBackupOfTheFolderOustsASeizedHostThatItHasNeverHeardOf(@TempDir Path root) throws Exception {
         GroupFolder group = GroupFolder.create(root.resolve("group"));
         GroupFolder backup = backUp(root);
-        group.replace(1, false);
-        SeatKey seized = key(group.replace(1, false));
+        group.replace(1, Leaving.RETIRED);
+        SeatKey seized = key(group.replace(1, Leaving.RETIRED));
         Polling.await(
                 "a later time",
                 () -> System.currentTimeMillis()
                         > seized.view().seatings().get(1).rank());
 
-        SeatKey fresh = key(backup.replace(1, true));
+        SeatKey fresh = key(backup.replace(1, Leaving.SEIZED));
         assertThat(seized.view().merge(fresh.view()).hosts())
                 .contains(fresh.address())
                 .doesNotContain(seized.address());
@@ -84,14 +86,14 @@ class GroupFolderTest {
     void aKeyThatHasLostToAnotherCopysIsReportedUntilTheSeatIsReplacedAgain(@TempDir Path root) throws Exception {
         GroupFolder group = GroupFolder.create(root.resolve("group"));
         GroupFolder backup = backUp(root);
-        SeatKey lower = key(backup.replace(1, true));
+        SeatKey lower = key(backup.replace(1, Leaving.SEIZED));
         group.learn(lower.view(), _ -> false);
-        SeatKey higher = key(group.replace(1, true));
+        SeatKey higher = key(group.replace(1, Leaving.SEIZED));
 
         for (int times = 0; times < 2; times++)
             backup.learn(higher.view(), higher.view().hosts()::contains);
         assertThat(GroupFolder.open(root.resolve("backup")).seats().outranked()).hasSize(1);
-        SeatKey again = key(backup.replace(1, true));
+        SeatKey again = key(backup.replace(1, Leaving.SEIZED));
         assertThat(backup.seats().outranked()).isEmpty();
         assertThat(higher.view().merge(again.view()).hosts()).contains(again.address());
     }
@@ -100,16 +102,16 @@ class GroupFolderTest {
     void aKeyThatWasNeverStartedOustsNobodyAndCanBeCancelled(@TempDir Path folder) throws Exception {
         GroupFolder group = GroupFolder.create(folder);
         var healthy = group.seatings().get(1).host();
-        Path unused = group.replace(1, false);
+        Path unused = group.replace(1, Leaving.RETIRED);
 
-        assertThat(key(group.replace(2, true)).view().hosts()).contains(healthy);
+        assertThat(key(group.replace(2, Leaving.SEIZED)).view().hosts()).contains(healthy);
         assertThat(hostsInANewToken(folder).hosts()).contains(healthy);
         assertThatThrownBy(() -> group.cancelReplacement(2, showing(hostsInANewToken(folder))))
                 .hasMessageContaining("No unused key");
         assertThat(group.cancelReplacement(1, showing(hostsInANewToken(folder))))
                 .containsExactly(unused);
         assertThat(unused).doesNotExist();
-        assertThat(group.replace(2, false)).hasFileName("host-6.key");
+        assertThat(group.replace(2, Leaving.RETIRED)).hasFileName("host-6.key");
     }
 
     @Test
@@ -117,16 +119,16 @@ class GroupFolderTest {
         GroupFolder group = GroupFolder.create(folder);
         var running = group.seatings().getFirst().host();
         for (int times = 0; times < 6; times++)
-            assertThat(key(group.replace(0, false)).view().formers()).contains(running);
-        group.replace(0, true);
-        assertThat(key(group.replace(0, false)).view().formers()).doesNotContain(running);
+            assertThat(key(group.replace(0, Leaving.RETIRED)).view().formers()).contains(running);
+        group.replace(0, Leaving.SEIZED);
+        assertThat(key(group.replace(0, Leaving.RETIRED)).view().formers()).doesNotContain(running);
     }
 
     @Test
     void aStatusThatBeganEarlierDoesNotUndoASeizure(@TempDir Path folder) throws Exception {
-        SeatKey started = key(GroupFolder.create(folder).replace(0, false));
+        SeatKey started = key(GroupFolder.create(folder).replace(0, Leaving.RETIRED));
         GroupFolder monitor = GroupFolder.open(folder);
-        SeatKey fresh = key(GroupFolder.open(folder).replace(2, true));
+        SeatKey fresh = key(GroupFolder.open(folder).replace(2, Leaving.SEIZED));
 
         monitor.learn(started.view(), started.view().hosts()::contains);
         assertThat(hostsInANewToken(folder).hosts()).contains(started.address(), fresh.address());
@@ -180,8 +182,8 @@ class GroupFolderTest {
     @Test
     void cancellingLeavesNoKeyOfARepeatedReplacement(@TempDir Path folder) throws Exception {
         GroupFolder group = GroupFolder.create(folder);
-        Path first = group.replace(1, false);
-        group.replace(1, false);
+        Path first = group.replace(1, Leaving.RETIRED);
+        group.replace(1, Leaving.RETIRED);
         assertThat(GroupFolder.open(folder).seats().waiting())
                 .map(Seating::number)
                 .containsExactly(4, 5);
@@ -194,30 +196,32 @@ class GroupFolderTest {
     @Test
     void cancellingARepeatKeepsTheKeyThatWasStarted(@TempDir Path folder) throws Exception {
         GroupFolder group = GroupFolder.create(folder);
-        Path started = group.replace(1, false);
-        Path unused = group.replace(1, false);
+        Path started = group.replace(1, Leaving.RETIRED);
+        Path unused = group.replace(1, Leaving.RETIRED);
 
         assertThat(group.cancelReplacement(1, showing(key(started).view()))).containsExactly(unused);
 
-        assertThatThrownBy(() -> group.replace(2, false)).hasMessageContaining("(host-4.key) is not known to serve");
+        assertThatThrownBy(() -> group.replace(2, Leaving.RETIRED))
+                .hasMessageContaining("(host-4.key) is not known to serve");
     }
 
     @Test
     void cancellingARepeatStillWaitsForTheSuccessorOfASeizedHost(@TempDir Path folder) throws Exception {
         GroupFolder group = GroupFolder.create(folder);
-        group.replace(1, true);
-        group.replace(1, false);
+        group.replace(1, Leaving.SEIZED);
+        group.replace(1, Leaving.RETIRED);
 
         group.cancelReplacement(1, showing(hostsInANewToken(folder)));
 
-        assertThatThrownBy(() -> group.replace(2, false)).hasMessageContaining("(host-4.key) is not known to serve");
+        assertThatThrownBy(() -> group.replace(2, Leaving.RETIRED))
+                .hasMessageContaining("(host-4.key) is not known to serve");
     }
 
     @Test
     void aFolderOfBac96f4aKeepsTheKeyThatWaits(@TempDir Path folder) throws Exception {
         for (String name : List.of("group.key", "awaited"))
             Files.copy(Path.of("src/test/resources/upgrade/bac96f4a/mail-hosts", name), folder.resolve(name));
-        GroupFolder.open(folder).replace(2, true);
+        GroupFolder.open(folder).replace(2, Leaving.SEIZED);
 
         GroupFolder group = GroupFolder.open(folder);
         assertThat(group.seatings()).map(Seating::number).containsExactly(1, 2, 5);
@@ -227,14 +231,14 @@ class GroupFolderTest {
     @Test
     void aKeyThatHasBeenStartedCannotBeCancelled(@TempDir Path folder) throws Exception {
         GroupFolder group = GroupFolder.create(folder);
-        Path started = group.replace(1, false);
+        Path started = group.replace(1, Leaving.RETIRED);
 
         assertThatThrownBy(() -> group.cancelReplacement(1, new Quorum(Map.of(), Map.of())))
                 .hasMessageContaining("No host answers");
         assertThatThrownBy(() -> group.cancelReplacement(1, showing(key(started).view())))
                 .hasMessageContaining("No unused key");
         assertThat(started).exists();
-        assertThatThrownBy(() -> group.replace(2, false)).hasMessageContaining("not known to serve");
+        assertThatThrownBy(() -> group.replace(2, Leaving.RETIRED)).hasMessageContaining("not known to serve");
     }
 
     private static FakeGroup hostsOf(Path root) throws Exception {

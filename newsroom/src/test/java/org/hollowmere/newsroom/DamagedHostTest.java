@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
-import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.BaseEffort;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.SourceKeys;
@@ -24,6 +23,7 @@ import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.disk.Shelf;
+import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.RecordId;
@@ -412,7 +412,7 @@ class DamagedHostTest {
 
     /** It is switched off as soon as it says that it can be. */
     private static void removeSecondHost(FakeNewsroom newsroom) throws Exception {
-        newsroom.replace(2, Administration.Leaving.RETIRED);
+        newsroom.replace(2, Leaving.RETIRED);
         Polling.await("draining", () -> newsroom.host(2).warnings().toString().contains("Switch it off"));
         newsroom.stop(2);
     }

@@ -15,13 +15,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.testing.Disks;
@@ -63,7 +63,7 @@ class HostFaultsTest {
     void aHostFollowsARosterThatItCopiesWhileItStarts(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.stop(1);
-            newsroom.replace(1, Administration.Leaving.RETIRED);
+            newsroom.replace(1, Leaving.RETIRED);
             newsroom.awaitCaughtUp();
             newsroom.loseDisk(2);
 
@@ -144,7 +144,7 @@ class HostFaultsTest {
             SourceSession visit = newsroom.visit(newsroom.newSource());
             visit.allowProvisional(true);
             newsroom.cutOff(1);
-            int successor = newsroom.replace(1, Administration.Leaving.RETIRED);
+            int successor = newsroom.replace(1, Leaving.RETIRED);
             newsroom.awaitState(successor, Standing.State.SERVING);
             for (int host : List.of(2, 3, successor)) newsroom.stop(host);
             Disks.copy(root.resolve("old"), newsroom.disk(2));
@@ -220,7 +220,7 @@ class HostFaultsTest {
             newsroom.awaitCaughtUp();
             newsroom.publish();
             newsroom.stop(1);
-            newsroom.replace(1, Administration.Leaving.RETIRED);
+            newsroom.replace(1, Leaving.RETIRED);
             newsroom.awaitCaughtUp();
             newsroom.confirm(newsroom.newSource(), "after");
             newsroom.awaitCaughtUp();

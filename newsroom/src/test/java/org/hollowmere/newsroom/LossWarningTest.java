@@ -31,6 +31,7 @@ import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
@@ -269,7 +270,7 @@ class LossWarningTest {
             newsroom.hire("Ada");
             newsroom.stop(3);
             Wire.loseDisks(newsroom, 2);
-            newsroom.replace(3, Administration.Leaving.LOST);
+            newsroom.replace(3, Leaving.LOST);
             newsroom.acceptLoss();
 
             assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
@@ -288,7 +289,7 @@ class LossWarningTest {
             if (losesFile) Disks.wipe(newsroom.disk(2).resolve("chunks"));
             else damageBodies(newsroom.disk(2).resolve("store.db"));
             Wire.heal(newsroom);
-            newsroom.replace(1, Administration.Leaving.LOST);
+            newsroom.replace(1, Leaving.LOST);
 
             newsroom.start(2);
             Polling.await("host 2 to check its disk", () -> newsroom.state(2) != Standing.State.STARTING);
@@ -308,7 +309,7 @@ class LossWarningTest {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.stop(1);
             Wire.restart(newsroom, 2);
-            newsroom.replace(1, Administration.Leaving.LOST);
+            newsroom.replace(1, Leaving.LOST);
             newsroom.awaitCaughtUp();
 
             assertThat(newsroom.sync(ada)).contains(WARNING);
@@ -324,8 +325,7 @@ class LossWarningTest {
             SourceKeys source = newsroom.newSource();
             var letter = new Letter(source.thread(), null, 0, 0, before.dayForWriting(), "tip", List.of(), null);
             Item tip = SealedLetter.tip(letter, source, before.directory(1), false, new SecureRandom());
-            Address successor = newsroom.key(newsroom.replace(1, Administration.Leaving.LOST))
-                    .address();
+            Address successor = newsroom.key(newsroom.replace(1, Leaving.LOST)).address();
             Polling.await(
                     "host 2 to hear of it",
                     () -> newsroom.host(2).store().standing().view().hosts().contains(successor));
@@ -414,7 +414,7 @@ class LossWarningTest {
             newsroom.stop(3);
             Wire.loseDisks(newsroom, 1);
             Wire.heal(newsroom);
-            newsroom.replace(3, Administration.Leaving.LOST);
+            newsroom.replace(3, Leaving.LOST);
             newsroom.acceptLoss();
 
             assertWarnedOfLostTip(newsroom, ada);
@@ -480,7 +480,7 @@ class LossWarningTest {
             int added = newsroom.admin.addHost();
             newsroom.start(added);
             newsroom.awaitCaughtUp();
-            int successor = otherLeaves ? newsroom.admin.replaceHost("2", Administration.Leaving.LOST) : 2;
+            int successor = otherLeaves ? newsroom.admin.replaceHost("2", Leaving.LOST) : 2;
             newsroom.cutOff(1);
             assertThat(newsroom.send(newsroom.newSource(), "on hosts 2 and 3")).isEqualTo(2);
 
@@ -802,7 +802,7 @@ class LossWarningTest {
 
             newsroom.stop(2);
             Wire.loseDisks(newsroom, 1);
-            newsroom.replace(2, Administration.Leaving.LOST);
+            newsroom.replace(2, Leaving.LOST);
             newsroom.acceptLoss();
 
             assertThat(newsroom.visit(source).read().warnings()).anyMatch(LossWarningTest::saysMayHaveLost);
@@ -815,7 +815,7 @@ class LossWarningTest {
             SourceKeys source = replyWhileTheThirdHostHas(newsroom, 1);
             newsroom.stop(2);
             Wire.loseDisks(newsroom, 1);
-            newsroom.replace(2, Administration.Leaving.LOST);
+            newsroom.replace(2, Leaving.LOST);
             newsroom.acceptLoss();
             for (int host : List.of(1, 4)) newsroom.awaitState(host, Standing.State.SERVING);
 
@@ -831,7 +831,7 @@ class LossWarningTest {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             SourceKeys source = replyWhileTheThirdHostHas(newsroom, 1 << 30);
             newsroom.stop(2);
-            newsroom.replace(2, Administration.Leaving.LOST);
+            newsroom.replace(2, Leaving.LOST);
             newsroom.awaitCaughtUp();
             Wire.loseDisks(newsroom, 1);
             newsroom.awaitCaughtUp();
@@ -879,7 +879,7 @@ class LossWarningTest {
 
     private static void replaceFirstHost(FakeNewsroom newsroom) throws Exception {
         newsroom.stop(1);
-        newsroom.replace(1, Administration.Leaving.LOST);
+        newsroom.replace(1, Leaving.LOST);
         newsroom.awaitCaughtUp();
     }
 
@@ -902,7 +902,7 @@ class LossWarningTest {
     private static void removeFirstHostUnawares(FakeNewsroom newsroom, Path root) throws Exception {
         snapshot(newsroom, 2, root);
         newsroom.cutOff(1);
-        newsroom.awaitState(newsroom.replace(1, Administration.Leaving.SEIZED), Standing.State.SERVING);
+        newsroom.awaitState(newsroom.replace(1, Leaving.SEIZED), Standing.State.SERVING);
     }
 
     /** Host 2 forgets the removal with an old disk. It is left stopped, and has lost that too. */

@@ -20,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.SourceKeys;
@@ -36,6 +35,7 @@ import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.store.FakeTransports;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
@@ -77,7 +77,7 @@ class TruthfulnessTest {
                     .hasMessageStartingWith(Text.of("problem_catching_up"));
             assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_catching_up"));
             newsroom.start(3);
-            newsroom.replace(2, Administration.Leaving.LOST);
+            newsroom.replace(2, Leaving.LOST);
             newsroom.awaitCaughtUp();
             assertThat(newsroom.visit(newsroom.newSource())
                             .send("tip", List.of(), Upload.ProgressListener.NONE)

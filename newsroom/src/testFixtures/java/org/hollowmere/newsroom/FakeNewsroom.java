@@ -56,6 +56,7 @@ import org.hollowmere.store.client.Cursor;
 import org.hollowmere.store.client.GroupClient;
 import org.hollowmere.store.client.Patience;
 import org.hollowmere.store.disk.Importer;
+import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.host.StoreHost;
@@ -199,7 +200,7 @@ final class FakeNewsroom implements AutoCloseable {
     }
 
     /** Signs a successor, starts it, and returns its number. */
-    int replace(int number, Administration.Leaving how) throws Exception {
+    int replace(int number, Leaving how) throws Exception {
         int successor = admin.replaceHost(Integer.toString(number), how);
         start(successor);
         return successor;

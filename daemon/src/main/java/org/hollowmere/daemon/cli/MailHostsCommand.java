@@ -16,6 +16,7 @@ import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Operator;
+import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.store.record.Tag;
@@ -159,32 +160,13 @@ final class MailHostsCommand {
                     "Write the key of a new host for a seat. It copies all mail from the other two when it starts.")
     void replace(
             @Parameters(paramLabel = "SEAT", description = "1, 2 or 3, as `status` shows it.") int seat,
-            // Keeps whoever has the old host from giving records to the others. Off because the old host may have the
-            // last copy of some mail. Turn it on if it may be in other hands. See
-            // journal/decisions/mailboxes-on-the-store.md.
-            @Option(names = "--seized", description = "The old host may be in other hands, so copy nothing from it.")
-                    boolean seized,
-            // Lets two seats be replaced at once. Off because two empty disks close the group. Turn it on when two
-            // hosts
-            // are gone for good. See journal/bugs/two-gone-mail-hosts-cannot-be-replaced.md.
-            @Option(
-                            names = "--lost",
-                            description =
-                                    "The old host is gone for good, so replace it even though another seat's new host does not serve yet.")
-                    boolean lost,
-            @Option(
-                            names = "--cancel",
-                            description =
-                                    "Delete each key that was made for this seat, if the hosts say that it was never started.")
-                    boolean cancel,
+            @Mixin ReplaceOptions how,
             @Mixin JoinOptions join,
             @Mixin Output output)
             throws Problem {
         if (seat < 1 || seat > Seating.SEATS)
             throw new Problem("There is no seat " + seat + ".", "The seats are 1, 2 and 3.");
-        if (cancel) {
-            if (seized || lost)
-                throw new Problem("--cancel does not go with --seized or --lost.", "Nothing was changed.");
+        if (how.cancels()) {
             GroupFolder group = GroupFolder.open(folder);
             List<Path> deleted = online(
                     group,
@@ -200,12 +182,13 @@ final class MailHostsCommand {
                             .collect(Collectors.joining("\n")));
             return;
         }
-        Path file = GroupFolder.open(folder).replace(seat - 1, seized, lost);
+        Path file = GroupFolder.open(folder).replace(seat - 1, how.leaving());
         output.show(Json.object("ok", true, "file", file.toString()), file.toString());
         output.progress(
                 "Start a router on the new machine with --mail-host and that file. Keep both other hosts running until"
                         + " `hollowmere mail-hosts status` shows that it serves. Tokens stay good.");
-        if (seized) output.progress("Run that command now too, so that the other hosts stop using the old one.");
+        if (how.leaving() == Leaving.SEIZED)
+            output.progress("Run that command now too, so that the other hosts stop using the old one.");
     }
 
     @Command(

@@ -19,6 +19,7 @@ import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.Invitations;
+import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.wire.Encoding;
@@ -117,39 +118,18 @@ final class NewsroomCommand {
     @Command(
             name = "replace-host",
             description = "Make a key for a new host, which takes this one's place when it starts.")
-    void replaceHost(
-            @Parameters(paramLabel = "NUMBER") String host,
-            // Unseats the host at once, and keeps its successors from copying what it offers. Off because a host that
-            // answers may have the last copy of some mail. Turn it on for a host in other hands. See
-            // journal/decisions/newsroom-on-the-store.md.
-            @Option(names = "--seized", description = "It is in other hands, so nothing more is copied from it.")
-                    boolean seized,
-            // Lets a second dead host be replaced. Off because two empty hosts close the newsroom until a loss is
-            // accepted. Turn it on when the first replacement can never catch up. See
-            // journal/decisions/newsroom-on-the-store.md.
-            @Option(
-                            names = "--lost",
-                            description = "It is gone for good, so do not wait for an earlier replacement to catch up.")
-                    boolean lost,
-            @Option(names = "--cancel", description = "Delete the key that was made for its place, and never started.")
-                    boolean cancel)
-            throws Problem {
-        if (cancel) {
-            if (seized || lost)
-                throw new Problem("--cancel goes with neither --seized nor --lost.", "Nothing was changed.");
+    void replaceHost(@Parameters(paramLabel = "NUMBER") String host, @Mixin ReplaceOptions how) throws Problem {
+        if (how.cancels()) {
             change(
                     admin -> System.out.println(
                             "The key of host " + admin.cancelReplacement(host)
                                     + " is deleted. Delete any copy of it too, since starting it could still replace a host. If it has been started already, its host keeps the place, as `publish` will show."));
             return;
         }
-        Administration.Leaving how = seized
-                ? Administration.Leaving.SEIZED
-                : lost ? Administration.Leaving.LOST : Administration.Leaving.RETIRED;
         change(admin -> {
-            keyMade(admin, admin.replaceHost(host, how));
+            keyMade(admin, admin.replaceHost(host, how.leaving()));
             System.out.println(
-                    seized
+                    how.leaving() == Leaving.SEIZED
                             ? "Publish now, so that the other hosts stop using host " + host + "."
                             : "If host " + host
                                     + " still runs, leave it running until its `status` says that it can be switched off.");

@@ -23,6 +23,7 @@ import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.host.HostedStore;
@@ -140,20 +141,20 @@ final class SimAdministrator extends Person {
         List<SimHost> holders =
                 world.hosts.stream().filter(host -> !host.removed).toList();
         if (holders.size() < Seating.SEATS) change("adds a host", folder -> startHost(folder, folder.addHost()));
-        else replace(World.pick(holders, choice), Administration.Leaving.RETIRED);
+        else replace(World.pick(holders, choice), Leaving.RETIRED);
     }
 
-    void replace(SimHost host, Administration.Leaving asked) {
-        Administration.Leaving how = host.isHonest() ? asked : Administration.Leaving.SEIZED;
+    void replace(SimHost host, Leaving asked) {
+        Leaving how = host.isHonest() ? asked : Leaving.SEIZED;
         start("replaces host " + host.number + " as " + how, process -> {
             // As the guide says, they first see to it that the last new host has caught up.
-            if (open().file().newcomer() != 0 && asked == Administration.Leaving.RETIRED) {
+            if (open().file().newcomer() != 0 && asked == Leaving.RETIRED) {
                 publish(process, false);
                 if (open().file().newcomer() != 0) return;
             }
             change(process, folder -> {
                 int number = folder.replaceHost(String.valueOf(host.number), how);
-                host.seized = how == Administration.Leaving.SEIZED;
+                host.seized = how == Leaving.SEIZED;
                 world.truth.onDiskLoss(host, () -> host.removed = true);
                 diskLossesAtRemoval = world.truth.diskLosses();
                 startHost(folder, number);

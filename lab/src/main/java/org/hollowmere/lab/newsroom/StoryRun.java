@@ -13,8 +13,8 @@ import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.history.Scratch;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
-import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.protocol.HostStatus;
@@ -183,7 +183,7 @@ final class StoryRun {
                 world.honestHosts().stream().filter(SimHost::serves).count() >= 2;
         if (!first.isHonest() && !first.removed && !hasTwoOthers) {
             world.log.count("counted apart: a hostile host closed the newsroom until it was removed");
-            finish(() -> world.administrator.replace(first, Administration.Leaving.SEIZED));
+            finish(() -> world.administrator.replace(first, Leaving.SEIZED));
             world.administrator.switchOffFormerHosts();
             Futures.sleep(PATIENCE);
         }

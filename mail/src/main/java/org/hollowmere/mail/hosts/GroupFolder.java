@@ -26,6 +26,7 @@ import org.hollowmere.store.client.Operator;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.group.KeyFiles;
+import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.group.Run;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
@@ -251,25 +252,20 @@ public final class GroupFolder {
 
     /**
      * Signs a new host into a seat, and returns its key file. The old holder is ousted as soon as a host hears of that, so
-     * nobody is told before the new one starts, unless the old one is {@code seized}.
+     * nobody is told before the new one starts, unless the old one is seized.
      */
-    public Path replace(int seat, boolean seized) throws Problem {
-        return replace(seat, seized, false);
-    }
-
-    /** With {@code lost}, the holder is gone for good, so that another seat's new host may never serve without this one */
-    public Path replace(int seat, boolean seized, boolean lost) throws Problem {
+    public Path replace(int seat, Leaving how) throws Problem {
         update(known -> {
-            Seating other = known.newcomerBeside(seat).orElse(null);
-            if (other != null && !seized && !lost) {
+            Seating other = known.mustCatchUpBefore(seat, how).orElse(null);
+            if (other != null) {
                 throw new Problem(
                         "The new host of seat %d (host-%d.key) is not known to serve yet, and replacing two at once would close the group."
                                 .formatted(other.seat() + 1, other.number()),
                         "Start it, and run `hollowmere mail-hosts status` until it serves. If it is never to be started, run `hollowmere mail-hosts replace %d --cancel`. If the host of seat %d is gone for good too, add --lost."
                                 .formatted(other.seat() + 1, seat + 1));
             }
-            Seats.Change change =
-                    known.numberedAbove(KeyFiles.lastNumberIn(folder)).replace(MailPolicy.PURPOSE, root, seat, seized);
+            Seats.Change change = known.numberedAbove(KeyFiles.lastNumberIn(folder))
+                    .replace(MailPolicy.PURPOSE, root, seat, how == Leaving.SEIZED);
             write(keyFile(change.seating()), change.key().revealText());
             return change.seats();
         });

@@ -23,6 +23,7 @@ import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.upgrade.OldFolder;
 import org.hollowmere.store.group.GroupId;
+import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.Seats;
@@ -44,16 +45,6 @@ public final class Administration {
     @FunctionalInterface
     public interface Edit {
         void apply(Administration administration) throws Problem;
-    }
-
-    /** What is known of a host that is replaced. */
-    public enum Leaving {
-        /** The other hosts copy from it while it answers. */
-        RETIRED,
-        /** The same, and it is replaced even though another replacement may still be catching up. */
-        LOST,
-        /** Nothing more is copied from it, and {@code publish} unseats it before its successor has started. */
-        SEIZED
     }
 
     private final Folder folder;
@@ -191,7 +182,7 @@ public final class Administration {
                 .orElseThrow(() -> new Problem(
                         "A newsroom has at most three hosts.",
                         "To move one to a new machine and key, run `hollowmere newsroom replace-host NUMBER`."));
-        checkNoNewcomerBeside(vacant, "");
+        checkNoNewcomerBeside(vacant, Leaving.RETIRED, "");
         int number = seat(vacant, false);
         sign(List.of());
         return number;
@@ -208,8 +199,7 @@ public final class Administration {
                     "Nothing was changed. If that is what you want, as when its key was never started, run this command for host %s."
                             .formatted(file.label(successor)));
         }
-        if (how == Leaving.RETIRED)
-            checkNoNewcomerBeside(leaving.seat(), " If host " + label + " is gone for good too, add --lost.");
+        checkNoNewcomerBeside(leaving.seat(), how, " If host " + label + " is gone for good too, add --lost.");
         int number = seat(leaving.seat(), how == Leaving.SEIZED);
         sign(List.of());
         return number;
@@ -311,8 +301,9 @@ public final class Administration {
                                 "`hollowmere newsroom show` lists them. If this folder is an old copy, `renew` and `publish` bring it up to date."));
     }
 
-    private void checkNoNewcomerBeside(int seat, String moreAdvice) throws Problem {
-        String other = file.hosts().newcomerBeside(seat).map(file::label).orElse(null);
+    private void checkNoNewcomerBeside(int seat, Leaving how, String moreAdvice) throws Problem {
+        String other =
+                file.hosts().mustCatchUpBefore(seat, how).map(file::label).orElse(null);
         if (other == null) return;
         throw new Problem(
                 "Host " + other

@@ -100,8 +100,12 @@ public record Seats(View held, List<Seating> pending, int lastNumber) {
         return Stream.concat(outranked().stream(), outdated().stream()).toList();
     }
 
-    /** A host of another seat whose disk may still be empty. A second such disk would close the group. */
-    public Optional<Seating> newcomerBeside(int seat) {
+    /**
+     * The host of another seat that this seat's replacement must wait for. Its disk may still be empty, and a second such disk
+     * would close the group.
+     */
+    public Optional<Seating> mustCatchUpBefore(int seat, Leaving how) {
+        if (how != Leaving.RETIRED) return Optional.empty();
         return newcomers().stream()
                 .filter(it -> it.seat() != seat && !outranked().contains(it))
                 .findFirst();
