@@ -18,6 +18,6 @@
 3. Both are the bytes `ack 1 0`, and the old one may be on its way as the answer is shown. To obey it can erase an answer that nobody has read. To refuse it leaves no way to acknowledge the new one.
 4. So the new answer needs another name, or acks need a new field, which released programs do not send.
 
-**What the product says.** The renamed answer has `again`, and now `answers`, with the label that was chosen. The ambiguous ack gets `bad_request`, with the reason. Nothing is lost, and a label that is used once is never renamed.
+**What the product says.** Each stored message has a `stream_id`, which stays the same and which `ack` always takes. The renamed answer has `again`, and `answers`, with the label that was chosen. The ambiguous ack gets `bad_request`, with the reason. Nothing is lost, and a label that is used once is never renamed.
 
 **A second reader of this proof, a model that wrote none of it, agrees.** Holding the new answer back until the connection has had time to repeat old acks does not help, since nothing bounds when a program sends one.

@@ -29,12 +29,12 @@ A liar beside a silent host could hide that a reader's label had been used befor
 | Show all stored mail under the router's label | The fallback. It breaks every program that keeps labels across connections |
 | An ack under a label from another connection carries the label, and erases only on three hosts' word. A later use names the acks that came before it | 1,484 of 16,000 seeds failed. A reader wrote a skip for what such an ack hid, which undid the ack. That was a wrong guess: the skip is not needed |
 | The same, with no such skip | 7 of 16,000. Five were repeats: a connection that was open already used the label, without knowing of the ack |
-| Ask all three hosts first, so that the ack carries the label only while one is silent. A use that is later by the clocks is no rival | 0 of 32,000, with the two limits below allowed by the judge. **Chosen** |
+| Ask all three hosts first, so that the ack carries the label only while one is silent. A use that is later by the clocks is no rival | 0 of 32,000, with the two limits below allowed by the judge. Chosen, and [since replaced](acks-only-when-certain.md) |
 
 One more rule came from reading, and has a fixed story. If a reader hides a message for such an ack, and shows the next under the router's label, that one's ack is final and covers both. So the rest of the stream waits for the third host, unless it can be shown under the same label.
 
 Two limits are left, both only while a host is silent and only for a program that uses labels again. That wait is one. The other is a repeat: another router's open connection uses the label within 6 s of the ack.
-Neither loses mail. The repeat is [an open bug](../bugs/label-reused-during-its-ack.md).
+Neither loses mail. The repeat was [a bug](../bugs/label-reused-during-its-ack.md).
 It can be closed as in Dekker's algorithm, which was not built. The use that is stored with a parcel would only be a flag, which voids no ack. Before its first showing the reader lists the facts, and writes a second use, which does void acks, and names those it has met. An ack lists after its write, and is refused if it sees a flag.
 That costs every answer two more round trips, unless the flag and the listing go out beside the question.
 
@@ -65,6 +65,5 @@ The parts that this left alone have about 8,000, so the 10,214 of bac96f4a were 
 
 - The first keyed ack after a file's start waits until all its letters have been met, so that no resend keeps the text. With a million keyed messages that can pass the ack's 52 s, and it must then be sent again. An index of keys in the file would end that.
 - Each start lists ten days of acks. A mailbox that acknowledges all day needs them condensed, or listed from its oldest letter on.
-- The code lets a keyed message with no pick wait for the third host while an unproven ack hides it. The model lacks that wait, and the rule that such an ack falls with an earlier one of its stream. Both belong there before the next change.
 - A connection keeps a row for each stream that it has shown, on disk, until it ends.
 - The random model leaves out wrong clocks, keys that are used again, orphans, quotas and the upgrade. `ReadingTest` has fixed stories for some, and the lab's search draws others.

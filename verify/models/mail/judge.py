@@ -6,7 +6,7 @@ import collections
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
-from records import CLOCK_ERROR, EXPIRY, Id, Letter
+from records import EXPIRY, Id, Letter
 from routers import Reader
 from rules import stats
 
@@ -28,21 +28,24 @@ class Judge:
     letters: dict[Id, Letter]
     stored: set[Id]
     showings: dict[Reader, list[Showing]]
-    sent_seq: dict[str, int]
-    meant: set[Any]
+    acks: set[tuple[str, int, frozenset[Any], int]]
     final: dict[Any, int]
     final_seq: dict[tuple[str, int], int]
-    names: dict[Any, tuple[str, int, str]]
+    names: dict[Any, tuple[str, int]]
     lone: set[Id]
     alone: dict[Any, str]
-    racing: list[tuple[str, str, Reader, int]]
 
     def __init__(self, world: World) -> None:
         self.w, self.letter_of, self.letters, self.stored = world, {}, {}, set()
-        self.showings, self.sent_seq = collections.defaultdict(list), {}
-        self.meant, self.final, self.final_seq, self.names, self.lone = set(), {}, {}, {}, set()
-        self.alone, self.racing = {}, []
+        self.showings = collections.defaultdict(list)
+        self.acks, self.final, self.final_seq, self.names, self.lone = set(), {}, {}, {}, set()
+        self.alone = {}
         self.gone_past: set[tuple[Reader, str]] = set()
+
+    @property
+    def meant(self) -> set[Any]:
+        """By the acks that were sent, and not refused."""
+        return {mail for it in self.acks for mail in it[2]}
 
     def check(self, holds: object, otherwise: str, subject: object) -> None:
         if not holds:
@@ -67,20 +70,6 @@ class Judge:
     def is_reused(self, letter: Letter) -> bool:
         return bool(letter.label) and len({it.stream for it in self.letters.values() if it.label == letter.label}) > 1
 
-    def has_raced(self) -> bool:
-        """The one repeat without a liar: while a host was silent, another open connection used a label as its ack was
-        made.
-        """
-        return any(
-            it.label == label
-            and it.stream != stream
-            and it.asker != on.number
-            and (it.asker or 0) < at
-            and it.id[2] <= at + CLOCK_ERROR
-            for label, stream, on, at in self.racing
-            for it in self.letters.values()
-        )
-
     def on_sent(self, letter: Letter) -> None:
         self.w.log("sent", letter)
         self.letters[letter.id] = letter
@@ -97,14 +86,13 @@ class Judge:
         self.check(mail not in had, "shown twice", mail)
         self.check(all(it[1] < seq for it in before if it[0] == label), "out of order", mail)
         if not label.startswith("key-"):
-            since = max([it[1] for it in before if it[0] == label] + [self.sent_seq.get(stream, -1)])
+            passed = [it[1] for it in before if it[0] == label] + [it[1] for it in self.acks if it[0] == stream]
+            since = max(passed, default=-1)
             # A liar who hides a skip can hold back a keyed message that some connection has had, until the third host
             # answers.
             held = {
                 it[2] for shown in self.showings.values() for it in shown if self.w.has_liar and isinstance(it[2], str)
             }
-            # And one who hides a label's use can hold back what an old ack of that label seems to name.
-            held |= {self.mail(stream, i) for i in range(seq) if self.w.has_liar and self.is_reused(letter)}
             # Where picks wait for each other, one comes after what follows its repeat.
             held |= {key for who, key in self.gone_past if who is reader}
             missing = [i for i in range(since + 1, seq) if self.mail(stream, i) not in had | self.meant | held]
@@ -113,7 +101,8 @@ class Judge:
                 "skipped",
                 mail,
             )
-            self.check(letter.asker != reader.number or label == letter.label, "not under its label", mail)
+            is_shared = letter.asker != reader.number and (self.is_reused(letter) or letter.label in reader.asked)
+            self.check(not letter.label or label == letter.label or is_shared, "not under its label", mail)
         if gap:
             stats["gaps"] += 1
         if not self.w.has_liar:  # A liar, while the honest signer is silent, can cause repeats.
@@ -124,38 +113,36 @@ class Judge:
                 self.check(
                     any(self.has_expired(self.letter_of[stream, i]) for i in range(acked + 1, seq)), "false gap", mail
                 )
-            self.check(self.final.get(mail, 10**9) > reader.number or self.has_raced(), "shown after its ack", mail)
-            was = self.names.setdefault(mail, (label, seq, stream))
-            is_same = was[:2] == (label, seq) or (self.is_reused(letter) and was[1:] == (seq, stream))
-            self.check(is_same or self.may_move(mail), "renamed", mail)
+            self.check(self.final.get(mail, 10**9) > reader.number, "shown after its ack", mail)
+            name = (label if label.startswith("key-") else "in-" + stream, seq)
+            self.check(self.names.setdefault(mail, name) == name or self.may_move(mail), "renamed", mail)
             if label.startswith("key-") and len(self.w.routers) == 1:
                 self.check(self.alone.setdefault(mail, label) == label, "renamed again", mail)
         before.append((label, seq, mail, stream))
 
-    def on_ack(self, source: Reader, showing: Showing, on: Reader) -> Callable[[bool], None]:
+    def on_ack(self, source: Reader, showing: Showing, on: Reader, under: str) -> Callable[[str], None]:
         """An ack means what its reader had been shown. Of two connections at once, it also means what its own has
-        shown.
+        shown. `under` is its label, or its stream's id.
         """
         label, seq, _, stream = showing
         mails = {it[2]: it[1] for it in self.showings[source] if it[0] == label and it[1] <= seq}
-        self.meant.update(mails)
-        if not label.startswith("key-"):
-            self.sent_seq[stream] = max(self.sent_seq.get(stream, -1), seq)
+        meant = set(mails)
         if self.w.closed_at.get(source, 10**9) > on.number:
-            self.meant.update(it[2] for it in self.showings[on] if it[0] == label and it[1] <= seq)
-        self.w.log(on.number, "acks", label, seq, "from", source.number)
+            meant.update(it[2] for it in self.showings[on] if it[0] == under and it[1] <= seq)
+        ack = (stream if not label.startswith("key-") else label, seq, frozenset(meant), self.w.tick())
+        self.acks.add(ack)
+        is_own = under in on.asked
+        self.w.log(on.number, "acks", under, seq, "from", source.number)
         stats["acks" if source is on else "carried acks"] += 1
 
-        def on_reply(is_done: bool) -> None:
-            self.w.log(on.number, "ack", label, seq, "is done" if is_done else "is refused")
-            if not is_done:
-                users = {it.stream for it in self.letters.values() if it.label == label}
-                return self.check(len(users) > 1 or self.w.has_liar, "refused", label)
-            if label in on.labels and on.labels[label] != stream:
-                return
+        def on_reply(reply: str) -> None:
+            self.w.log(on.number, "ack", under, seq, "is", reply)
+            if reply != "done":
+                self.acks.remove(ack)  # It must count for nothing, now or later.
+                users = {it.stream for it in self.letters.values() if it.label == under}
+                is_fair = len(users) > 1 if reply == "ambiguous" else bool(users) and not is_own
+                return self.check(is_fair, "refused", under)
             at = self.w.tick()
-            if on.has_unproven_ack:
-                self.racing.append((label, stream, on, at))
             if not label.startswith("key-"):
                 self.final_seq.setdefault((stream, seq), at)
             for mail, place in mails.items():
@@ -177,11 +164,7 @@ class Judge:
 
     def has_seen_all(self, reader: Reader) -> None:
         had = {it[2] for it in self.showings[reader]} | self.meant
-        # What follows an ack under a label that has been used again waits for the third host.
-        waiting = {it[0] for it in reader.facts.unproven if len(reader.facts.users[it[3][0]]) > 1}
         for letter in (self.letters[it] for it in self.stored):
-            if letter.stream in waiting and not all(it.up for it in self.w.hosts):
-                continue
             for seq, _ in letter.messages():
                 self.check(
                     self.has_expired(letter) or self.mail(letter.stream, seq) in had, "not shown", (letter.stream, seq)

@@ -15,7 +15,6 @@ Key = str | None
 
 
 ERASED, EXPIRY, RESEND_DAYS = (10**9, 0), 31, 30
-CLOCK_ERROR = 10  # In ticks, of which a story has about a hundred.
 DAYS_BEHIND_FLOOR = {"letter": 0, "ack": 8, "done": 32, "pick": 32, "skip": 32, "label": 32}
 IN = "in its stream"  # How a pick shows a copy. Otherwise it has the label under which that is shown alone, or None.
 
@@ -43,8 +42,8 @@ class Letter(NamedTuple):
 #   ballot  version: the ballot
 #   pick    version: (ballot, count).  body: (letter id, stream, by drop, ((seq, key, IN | a label | None), ...))
 #   skip    body: ((stream, first seq, last seq), ...)
-#   label   body: (label, stream, the acks under that label that came before it, its time)
-#   ack     body: (stream, seq, whether it is exact, None or the reader's label on which it depends and its time)
+#   label   body: (label, stream)
+#   ack     body: (stream, seq, whether it is exact)
 #   done    body: the keys
 #   moved   body: the day of its letters
 #   floor   version: a day
@@ -74,7 +73,6 @@ class Facts:
     """All that a router concludes is this function of the records that it has met."""
 
     acked: dict[str, int]
-    final: dict[str, int]
     top: dict[Key, Any]
 
     def __init__(self, store: Store, today: int) -> None:
@@ -83,10 +81,11 @@ class Facts:
         self.skips, self.top, self.copies, self.letters = set(), {}, {}, {}
         self.users = collections.defaultdict(set)
         self.erased = {rid for rid, (version, _) in store.items() if version == ERASED}
-        acks, self.after, self.uses = set(), set(), set()
         for rid, (version, body) in store.items():
             if rid[0] == "ack":
-                acks.add(body)
+                stream, seq, is_exact = body
+                self.acked[stream] = max(self.acked[stream], seq)
+                self.exact |= {(stream, seq)} if is_exact else set()
             elif rid[0] == "done":
                 self.done.update(body)
             elif rid[0] == "skip":
@@ -101,55 +100,34 @@ class Facts:
                         self.top[key] = (version, how, stream, seq, letter, by_drop)
             elif rid[0] == "label":
                 self.users[body[0]].add(body[1])
-                self.uses.add((body[0], body[1], body[3]))
-                self.after |= {(body[1], stream, seq) for stream, last in body[2] for seq in range(last + 1)}
             elif rid[0] == "letter" and body and not self.has_expired(rid, body.by_drop):
                 if not body.move or ("moved", NEVER, body.move) in store or rules.mutation == "MOVE_SHOWS_AT_ONCE":
                     self.letters[rid] = body
-        # Rule 7. An ack under a reader's label counts only while no other stream is known to have had that before it.
-        self.final, self.unproven = collections.defaultdict(lambda: -1), set()
-        for stream, seq, is_exact, condition in acks:
-            if condition is None:
-                self.final[stream] = max(self.final[stream], seq)
-                self.exact |= {(stream, seq)} if is_exact else set()
-            elif not self.allows(stream, seq, condition):
-                continue
-            elif (stream, seq, is_exact, None) not in acks:
-                self.unproven.add((stream, seq, is_exact, condition))
-            self.acked[stream] = max(self.acked[stream], seq)
-        hidden = {key for stream, seq, _, _ in self.unproven if (key := self.copies.get((stream, seq)))}
         # Rule 5. An ack names its own message, and those before it that nobody has skipped.
         self.sure = self.done | {key for copy, key in self.copies.items() if copy in self.exact}
-        self.named = (
-            self.sure
-            | hidden
-            | {key for copy, key in self.copies.items() if copy[1] <= self.acked[copy[0]] and copy not in self.skips}
-        )
-
-    def allows(self, stream: str, seq: int, condition: tuple[str, int]) -> bool:
-        label, made_by = condition
-        rivals = {user for it, user, at in self.uses if it == label and user != stream and at <= made_by}
-        return all((rival, stream, seq) in self.after for rival in rivals)
+        self.named = self.sure | {
+            key for copy, key in self.copies.items() if copy[1] <= self.acked[copy[0]] and copy not in self.skips
+        }
 
     def has_expired(self, letter_id: Id, by_drop: bool) -> bool:
         return by_drop and letter_id[1] + EXPIRY <= self.today
 
     def may_erase(self, letter: Letter) -> bool:
         """Rule 6. Nothing else erases confirmed mail but its expiry."""
-        is_acked = letter.last <= self.final[letter.stream]
+        is_acked = letter.last <= self.acked[letter.stream]
         if rules.mutation == "ERASE_OUT_OF_ORDER" and not is_acked:
             is_acked = all(letter.keys)
         return is_acked and all(key in self.done for key in letter.keys if key)
 
-    def start_of(self, letter: Letter, acked: dict[str, int]) -> int:
+    def start_of(self, letter: Letter) -> int:
         """The first seq of its stream that no ack has reached. Mail by address goes below the floor only once
         acknowledged.
         """
         is_old = not letter.previous or (not letter.by_drop and letter.previous[1] < self.floor)
-        return max(acked[letter.stream] + 1, letter.first if is_old or letter.previous in self.erased else 0)
+        return max(self.acked[letter.stream] + 1, letter.first if is_old or letter.previous in self.erased else 0)
 
     def has_only_spent_repeats(self, letter: Letter) -> bool:
-        at = self.start_of(letter, self.final)
+        at = self.start_of(letter)
         return letter.first <= at <= letter.last and all(
             key in self.done for seq, key in letter.messages() if seq >= at
         )

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 import rules
 from hosts import Client, Pause, Place, Task, Unavailable
-from records import BALLOT, CLOCK_ERROR, ERASED, FLOOR, IN, NEVER, V0, Facts, Id, Key, Letter, Store
+from records import BALLOT, ERASED, FLOOR, IN, NEVER, V0, Facts, Id, Key, Letter, Store
 from rules import stats
 
 if TYPE_CHECKING:
@@ -27,7 +27,6 @@ class Reader(Client):
     shown: list[tuple[str, int, Key, bool]]
     labels: dict[str, str]
     asked: dict[str, str]
-    proven: set[Any]
 
     def __init__(self, world: World, place: Place) -> None:
         super().__init__(world, place)
@@ -37,7 +36,6 @@ class Reader(Client):
         self.shown_keys, self.shown, self.labels, self.asked = set(), [], {}, {}
         self.credit, self.is_idle = 0, False
         self.waits_for_picks: set[str] = set()
-        self.is_held_up, self.has_unproven_ack, self.proven = False, False, set()
 
     def run(self) -> Task[None]:
         yield from self.read_facts()
@@ -79,7 +77,7 @@ class Reader(Client):
             if (letter.stream, letter.first) in taken or (self.w.failed_at.get(letter.id) is self and not is_picked):
                 continue
             stream, before, gap = letter.stream, [], False
-            at = max(position.get(stream, 0), f.start_of(letter, f.acked))
+            at = max(position.get(stream, 0), f.start_of(letter))
             if at < letter.first and rules.mutation != "NO_PREDECESSOR":
                 if not overdue or not f.has_expired(letter.previous, letter.by_drop):
                     continue
@@ -113,9 +111,6 @@ class Reader(Client):
                 here.add(key)
                 verdicts.append((seq, key, how))
             else:
-                if any(it[2] == IN for it in verdicts) and self.needs_third_host(letter):
-                    self.is_held_up = True
-                    continue
                 page.append((letter, before, gap, verdicts))
                 taken.add((stream, letter.first))
                 position[stream], keys = max(position.get(stream, 0), letter.first + len(letter.keys)), here
@@ -129,28 +124,15 @@ class Reader(Client):
         is_ahead = letter in self.facts.letters and position.get(stream, 0) <= seq
         return is_ahead and stream in self.waits_for_picks and rules.mutation != "RENAME_IN_DEADLOCK"
 
-    def needs_third_host(self, letter: Letter) -> bool:
-        """Rule 7. An ack of this letter would make final what an unproven ack hides, unless it depends on the same
-        label.
-        """
-        shown = max([it[1] for it in self.shown if it[0] == letter.stream], default=-1)
-        hides = any(it[0] == letter.stream and it[1] > shown for it in self.facts.unproven - self.proven)
-        is_safe = not hides or (self.label_for(letter) == letter.label and letter.asker != self.number)
-        return not is_safe and rules.mutation != "PAST_HIDDEN"
-
     def doubts(self) -> set[Any]:
-        return (self.facts.named - self.facts.sure) | self.facts.unproven
+        return self.facts.named - self.facts.sure
 
     def step(self, overdue: frozenset[Any]) -> Task[bool]:
-        # Rules 5 and 7: such an ack counts only against skips and labels that were listed after it.
+        # Rule 5: a passing ack counts only against skips that were listed after it.
         while self.doubts() - self.checked:
             doubtful = self.doubts()
-            yield from self.list_at_all(("skip", "label"))
+            yield from self.list_at_all(("skip",))
             self.checked |= doubtful & self.doubts()
-        if self.is_held_up:
-            self.is_held_up, unproven = False, self.facts.unproven
-            if (yield from self.list_at_all(("label",))):
-                self.proven |= unproven
         page = self.plan(overdue)
         if not page:
             return False
@@ -187,7 +169,7 @@ class Reader(Client):
                 first["pick", *letter.id[1:]] = ((*self.ballot, self.picks), body)
             is_shown = any(it[2] == IN for it in verdicts)
             if is_shown and self.label_for(letter) == letter.label and rules.mutation != "NO_LABEL_FACT":
-                first["label", *letter.id[1:], self.w.clock] = (V0, (letter.label, letter.stream, (), self.w.clock))
+                first["label", *letter.id[1:], self.w.clock] = (V0, (letter.label, letter.stream))
         if first and rules.mutation == "NO_PICK":
             self.w.start(self, self.call(first))
         elif first:
@@ -248,20 +230,19 @@ class Reader(Client):
         self.w.judge.on_shown(self, self.label_for(letter), seq, letter.stream, seq, letter.stream in self.gap)
         self.gap.discard(letter.stream)
 
-    def ack(self, label: str, seq: int, on_reply: Callable[[bool], None]) -> Task[None]:
+    def ack(self, label: str, seq: int, on_reply: Callable[[str], None]) -> Task[None]:
         """Rules 5 and 7. It needs no letter, and erases nothing."""
         stream = label if label.startswith("key-") else label[3:] if label.startswith("in-") else self.asked.get(label)
-        condition = None
         if stream is None:
             is_of_all = rules.mutation == "STALE_LABEL" or (yield from self.list_at_all(("label",)))
             users = self.facts.users[label] | ({self.labels[label]} if label in self.labels else set())
             if rules.mutation == "NO_LABEL_FACT":
                 users = {it.stream for it in self.facts.letters.values() if it.label == label}
-            if len(users) != 1:
-                stats["acks refused"] += 1
-                return on_reply(False)
+            if len(users) != 1 or not (is_of_all or rules.mutation == "LABEL_ON_TWO"):
+                reply = "ambiguous" if len(users) > 1 or is_of_all else "unproven"
+                stats[reply + " acks"] += 1
+                return on_reply(reply)
             (stream,) = users
-            condition = None if is_of_all or rules.mutation == "LABEL_ON_TWO" else (label, self.w.clock + CLOCK_ERROR)
         done = tuple(
             key
             for s, i, key, is_new in self.shown
@@ -270,11 +251,9 @@ class Reader(Client):
         if rules.mutation == "ACK_NEEDS_LETTER" and not label.startswith("key-"):
             yield from self.call(kinds=("letter",))
             if not any(it.stream == stream and seq in dict(it.messages()) for it in self.facts.letters.values()):
-                return on_reply(True)
-        self.has_unproven_ack |= bool(condition)
-        records = self.by_time("ack", (stream, seq, True, condition))
-        yield from self.call(records | (self.by_time("done", done) if done and not condition else {}))
-        on_reply(not condition or self.facts.allows(stream, seq, condition))
+                return on_reply("done")
+        yield from self.call(self.by_time("ack", (stream, seq, True)) | (self.by_time("done", done) if done else {}))
+        on_reply("done")
 
 
 def sweep(c: Client) -> Task[None]:
@@ -289,11 +268,9 @@ def sweep(c: Client) -> Task[None]:
     except Unavailable:
         has_all_letters = False
     try:
-        yield from c.call(kinds=("skip", "pick", "label"), need=2 if rules.mutation == "ERASE_ON_TWO" else 3)
+        yield from c.call(kinds=("skip", "pick"), need=2 if rules.mutation == "ERASE_ON_TWO" else 3)
         proven = Facts({rid: it for rid, it in c.store.items() if rid[0] != "ack" or rid in acks_before}, c.w.day)
         settled = proven.named
-        for ack in sorted(proven.unproven):
-            c.learn(c.by_time("ack", (*ack[:3], None)))
     except Unavailable:
         settled = c.facts.sure
     stats["keys left for the third host"] += len(c.facts.named - settled)
@@ -301,7 +278,7 @@ def sweep(c: Client) -> Task[None]:
     c.learn(c.by_time("done", tuple(sorted(settled & needed))))
     for letter in sorted(c.facts.letters.values()):
         if c.facts.has_only_spent_repeats(letter):
-            c.learn(c.by_time("ack", (letter.stream, letter.last, False, None)))
+            c.learn(c.by_time("ack", (letter.stream, letter.last, False)))
     spent = [it for it in c.facts.letters.values() if c.facts.may_erase(it)]
     # What the erasure rests on is first put on two hosts.
     grounds = {
@@ -314,7 +291,7 @@ def sweep(c: Client) -> Task[None]:
     if spent:
         yield from c.call({it.id: (ERASED, None) for it in spent})
     floor = min([began - 2] + [it.id[1] for it in c.facts.letters.values()])
-    if has_all_letters and floor > c.facts.floor and c.facts.named <= c.facts.done and not c.facts.unproven:
+    if has_all_letters and floor > c.facts.floor and c.facts.named <= c.facts.done:
         yield from c.call({FLOOR: ((floor, 0), None)})
         stats["floors"] += 1
 
@@ -353,10 +330,7 @@ class Writer(Client):
     def write(self, letter: Letter) -> Task[None]:
         records: Store = {letter.id: (V0, letter)}
         if self.asker and rules.mutation != "NO_LABEL_FACT":
-            earlier = [it[:2] for it in self.asker.facts.unproven if it[3][0] == self.label and it[0] != self.stream]
-            after = () if rules.mutation == "NO_AFTER" else tuple(sorted(earlier))
-            records["label", *letter.id[1:]] = (V0, (self.label, self.stream, after, letter.id[2]))
-            self.asker.learn({rid: it for rid, it in records.items() if rid != letter.id})
+            records["label", *letter.id[1:]] = (V0, (self.label, self.stream))
         try:
             yield from self.call(records)
         except Unavailable:
@@ -391,7 +365,7 @@ class File:
     def read_and_acknowledge(self) -> None:
         if self.letters and not self.is_busy() and (not self.is_frozen or rules.mutation == "MOVE_THAWS"):
             mail = ("file", self.letters.pop(0).first)
-            self.w.judge.meant.add(mail)
+            self.w.judge.acks.add((*mail, frozenset([mail]), self.w.clock))
             self.w.judge.final[mail] = self.w.tick()
 
     def move(self, c: Client) -> Task[None]:

@@ -31,8 +31,6 @@ MUTATIONS = {
     "NO_LABEL_FACT": "a reader's label is not recorded",
     "STALE_LABEL": "a carried ack of a reader's label does not read first",
     "LABEL_ON_TWO": "two hosts' word settles an ack under a label that another connection chose",
-    "PAST_HIDDEN": "a reader goes past what such an ack hides, and shows the rest under another label",
-    "NO_AFTER": "a later use of a label does not say which acks came before it",
     "RENAME_IN_DEADLOCK": "where picks wait for each other, a repeat is shown alone",
     "NEW_NAME_ALONE": "a copy that is shown alone does not keep the name of the earlier pick",
 }

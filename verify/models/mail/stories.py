@@ -179,7 +179,7 @@ def a_move_is_paused_for_days() -> None:
 
 
 def hide_a_labels_use(*keys: Key) -> Story:
-    """An old ack then seems to name the first of a second stream's messages."""
+    """An old ack then seems to name, by two hosts' word, the first of a second stream's messages."""
     s = Story(liar=True)
     s.without(1)
     first = s.read()
@@ -203,10 +203,23 @@ def what_follows_is_shown_under_another_label() -> None:
     reader = s.connect(0)
     reader.credit, reader.asked["q"] = 99, "unanswered"
     s.settle(reader)
-    if s.judge.showings[reader]:
-        s.ack_last(reader, reader)
+    s.judge.has_seen_all(reader)
     s.sweep()
     s.expect(2)
+
+
+def an_id_needs_no_third_host() -> None:
+    s = Story()
+    first = s.read()
+    s.answer(first, "q", None)
+    s.settle(first)
+    s.without(0)
+    s.ack_last(first, s.read(credit=0))
+    s.expect(1)
+    s.without(0)
+    s.acknowledge(s.read(credit=0), first, s.judge.showings[first][-1], by_id=True)
+    s.settle()
+    s.expect(0)
 
 
 def a_key_outlives_its_letter() -> None:
@@ -230,13 +243,14 @@ def picks_wait_for_each_other() -> None:
         letter = s.streams[stream].letters[0]
         entries = ((0, mine, IN), (1, repeat, None))
         s.start(client, client.call({("pick", *letter.id[1:]): ((0, 0, 1), (letter.id, letter.stream, True, entries))}))
-        s.judge.names[mine] = ("in-" + letter.stream, 0, letter.stream)
+        s.judge.names[mine] = ("in-" + letter.stream, 0)
     s.settle()
     s.expect(2)
 
 
 STORIES = [
     picks_wait_for_each_other,
+    an_id_needs_no_third_host,
     a_key_outlives_its_letter,
     a_liar_hides_that_a_label_was_used,
     what_follows_is_shown_under_another_label,

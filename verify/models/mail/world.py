@@ -213,13 +213,13 @@ class World:
         self.writers += [writer] * (writer not in self.writers)
         self.start(writer, writer.send(tuple(self.draw_key() for _ in range(rng.choice([1, 1, 1, 2, 3])))))
 
-    def acknowledge(self, on: Reader, source: Reader, showing: Showing) -> None:
-        label = showing[0]
+    def acknowledge(self, on: Reader, source: Reader, showing: Showing, by_id: bool = False) -> None:
+        label = "in-" + showing[3] if by_id and not showing[0].startswith("key-") else showing[0]
         if source is not on and not label.startswith(("in-", "key-")):
             is_old = self.day - min(it.id[1] for it in self.judge.letters.values() if it.stream == showing[3]) > 7
             if label in on.asked or is_old:
                 return  # The page forbids these.
-        self.start(on, on.ack(label, showing[1], self.judge.on_ack(source, showing, on)))
+        self.start(on, on.ack(label, showing[1], self.judge.on_ack(source, showing, on, label)))
 
     def act(self) -> None:
         rng, place = self.rng, self.rng.choice(self.routers)
@@ -239,7 +239,7 @@ class World:
             sources = [it for it, shown in self.judge.showings.items() if shown][-3:]
             if sources:
                 source = reader if self.judge.showings[reader] and rng.random() < 0.4 else rng.choice(sources)
-                self.acknowledge(reader, source, rng.choice(self.judge.showings[source]))
+                self.acknowledge(reader, source, rng.choice(self.judge.showings[source]), self.clock % 4 == 0)
         elif what == "sweep":
             client = Client(self, place)
             self.start(client, sweep(client))

@@ -132,7 +132,15 @@ public final class Client implements Closeable {
         return send(data, "stream", stream, "data", data);
     }
 
-    /** Says that the application has every message of the stream up to and including {@code seq}. */
+    /** Says that the application has this message, and every earlier one of its stream. */
+    public CompletableFuture<Fields> ack(Event.Message message) {
+        return ack(streamId(message), message.seq());
+    }
+
+    /**
+     * Says that the application has every message of the stream up to and including {@code seq}. A mailbox may refuse a
+     * label that another connection chose, but never a {@link #streamId}.
+     */
     public CompletableFuture<Fields> ack(String stream, long seq) {
         if (inbox.hasDropped(stream, seq)) {
             return CompletableFuture.failedFuture(new Refusal("timeout", "A message of that stream came too late."));
@@ -169,6 +177,12 @@ public final class Client implements Closeable {
     public @Nullable String answers(Event.Message message) {
         EventDetails details = inbox.detailsOf(message);
         return details == null ? null : details.answers();
+    }
+
+    /** In a mailbox, the name of a message's stream that is the same on every connection. Elsewhere it is its label. */
+    public String streamId(Event.Message message) {
+        EventDetails details = inbox.detailsOf(message);
+        return details == null || details.streamId() == null ? message.stream() : details.streamId();
     }
 
     /** The invited reader who sent a message. Null unless our address is private, and they opened the stream. */

@@ -11,6 +11,7 @@ record EventDetails(
         @Nullable Instant until,
         @Nullable String replyTo,
         @Nullable String answers,
+        @Nullable String streamId,
         @Nullable String reader,
         boolean gap) {
     static EventDetails of(Fields line) {
@@ -20,11 +21,15 @@ record EventDetails(
                 line.all().get("until") instanceof Long until ? Instant.ofEpochMilli(until) : null,
                 line.all().get("reply_to") instanceof String drop ? drop : null,
                 Objects.toString(line.all().get("answers"), null),
+                line.all().get("stream_id") instanceof String id
+                                && !id.equals(line.all().get("stream"))
+                        ? id
+                        : null,
                 line.all().get("reader") instanceof String reader ? reader : null,
                 line.flag("gap"));
     }
 
     boolean addsToMessage() {
-        return replyTo != null || answers != null || reader != null || gap;
+        return replyTo != null || answers != null || streamId != null || reader != null || gap;
     }
 }

@@ -74,6 +74,20 @@ class ClientTest {
     }
 
     @Test
+    void acknowledgesAStoredMessageByItsStreamsId() throws IOException {
+        say(
+                "{'event':'message','stream':7,'stream_id':'in-1','from':'x','seq':4,'data':''}",
+                "{'event':'message','stream':'b','from':'x','seq':5,'data':''}");
+
+        var _ = client.ack((Event.Message) client.next());
+        var _ = client.ack((Event.Message) client.next());
+
+        var requests = new BufferedReader(Channels.newReader(router, UTF_8));
+        assertThat(requests.readLine()).endsWith("\"stream\":\"in-1\",\"seq\":4}");
+        assertThat(requests.readLine()).endsWith("\"stream\":\"b\",\"seq\":5}");
+    }
+
+    @Test
     void deliversTheLastEventsBeforeItReportsTheDisconnect() throws IOException {
         var unanswered = client.request("status");
         say("{'event':'invented_later'}", "{'event':'delivered','stream':'a','seq':3}");

@@ -1,6 +1,7 @@
 package org.hollowmere.mail;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.client.Refusal;
@@ -81,6 +83,7 @@ class MailHostsIT {
                         .map(it -> Probe.verify(it.data()))
                         .containsExactly(0L, 2L);
             }
+            acknowledgeAnAnswerWithAHostDown();
 
             assertThat(operate(folder, "revoke", "eda").err()).contains("no token for eda");
             assertThat(operate(folder, "revoke", "ada").out()).contains("are revoked");
@@ -96,6 +99,32 @@ class MailHostsIT {
             Run.await("the last host to raise the alarm", () -> statusOfHost(12).exitCode() == 3);
             assertThat(statusOfHost(12).out()).contains("Mail host     serving", "the group is closed");
         }
+    }
+
+    private static void acknowledgeAnAnswerWithAHostDown() throws Exception {
+        String id;
+        try (Client peer = NETWORK.connect(SENDER);
+                Client asker = reopened()) {
+            Client.await(asker.send("q", peer.open("peer"), new byte[1]));
+            Client.await(peer.answer(Events.next(peer, Event.Message.class).stream(), new byte[2]));
+            id = asker.streamId(take(asker, 3).getLast());
+        }
+        try (Client later = reopened()) {
+            Event.Message answer = take(later, 3).stream().filter(it -> it.stream().equals("q")).findAny().orElseThrow();
+            assertThat(later.streamId(answer)).isEqualTo(id);
+            assertThatThrownBy(() -> Client.await(later.ack("q", 0))).isInstanceOfSatisfying(Refusal.class, it -> {
+                assertThat(it.code()).isEqualTo("mailbox_unavailable");
+                assertThat(it.hint()).contains("nothing was acknowledged", "stream_id");
+            });
+            Client.await(later.ack(answer));
+        }
+    }
+
+    /** The mailbox at router 6, once its last reader has gone. */
+    private static Client reopened() throws Exception {
+        Client reader = NETWORK.connect(6);
+        Run.await("the reader to have gone", () -> opens(() -> reader.openMailbox("box")));
+        return reader;
     }
 
     private static Run.Result statusOfHost(int router) throws Exception {
@@ -114,9 +143,15 @@ class MailHostsIT {
                 .strip()));
     }
 
-    private static boolean opensWith(String token) throws IOException {
+    private static boolean opensWith(String token) throws Exception {
         try (Client owner = NETWORK.connect(5)) {
-            owner.openMailbox("box", token);
+            return opens(() -> owner.openMailbox("box", token));
+        }
+    }
+
+    private static boolean opens(Callable<String> open) throws Exception {
+        try {
+            open.call();
             return true;
         } catch (Refusal e) {
             assertThat(e.code()).isEqualTo("in_use");

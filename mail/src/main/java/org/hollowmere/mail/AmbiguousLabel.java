@@ -1,14 +1,25 @@
 package org.hollowmere.mail;
 
-/** An ack has erased nothing, since several streams have had its label. */
+/** An ack was not written, now or later, since it is not certain which stream its label means. */
 public final class AmbiguousLabel extends Exception {
     private static final long serialVersionUID = 1;
 
-    AmbiguousLabel() {
+    private final boolean awaitsHost;
+
+    AmbiguousLabel(boolean awaitsHost) {
         super(
-                "Another stream has had that label too, so nothing was erased. Acknowledge each message under the label with which this connection is shown it.",
+                (awaitsHost
+                                ? "Another connection chose that label, and only all three hosts can tell which stream it means. One does not answer,"
+                                : "Another stream has had that label too,")
+                        + " so nothing was acknowledged. Give the message's stream_id as the stream.",
                 null,
                 false,
                 false);
+        this.awaitsHost = awaitsHost;
+    }
+
+    /** Whether the same ack may succeed once all three hosts answer. */
+    public boolean awaitsHost() {
+        return awaitsHost;
     }
 }

@@ -11,9 +11,9 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Shown;
 import org.hollowmere.mail.box.StoredMessage;
-import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.MessageName;
+import org.hollowmere.mail.facts.StreamLabels;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
@@ -46,7 +46,7 @@ public final class MailboxCursor {
     /** One page of the storage. */
     private final Deque<Shown> fetched = new ArrayDeque<>();
 
-    /** The last {@code seq} under each label. */
+    /** The last {@code seq} under each label, and each stream's id. */
     private final SequencedMap<String, Long> shown = new LinkedHashMap<>();
 
     /** The furthest of each stream. A reader may acknowledge what an earlier one was shown, which may be on its way to this one. */
@@ -102,7 +102,12 @@ public final class MailboxCursor {
             Fact.Ack.Entry entry = it.ack().entry();
             if (entry != null && !reaches(new MessageName(entry.stream(), entry.seq()), entry.sentBy()))
                 remember(acknowledged, entry.stream(), entry);
-            receipt.onSettled(it.result() == Acks.Result.AMBIGUOUS ? new AmbiguousLabel() : it.failure());
+            receipt.onSettled(
+                    switch (it.result()) {
+                        case DONE, NOTHING -> it.failure();
+                        case AMBIGUOUS -> new AmbiguousLabel(false);
+                        case UNPROVEN -> new AmbiguousLabel(true);
+                    });
         });
         if (isTaken && shown.getOrDefault(stream, -1L) < seq) holdBack(stream);
         return isTaken;
@@ -187,11 +192,13 @@ public final class MailboxCursor {
         for (; !fetched.isEmpty(); fetched.remove()) {
             Shown next = fetched.element();
             StoredMessage message = next.message();
-            if (unsettled.containsKey(message.stream())) return;
+            String id = StreamLabels.of(next.name().stream());
+            if (unsettled.containsKey(message.stream()) || unsettled.containsKey(id)) return;
             if (next.mayBeKnown() && reaches(next.name(), next.sentAt())) continue;
             if (!reader.onStoredMessage(message, next.mayBeKnown(), () -> fetched.addFirst(next))) return;
             pass.onShown(next);
             remember(shown, message.stream(), message.seq());
+            remember(shown, id, message.seq());
         }
     }
 

@@ -176,6 +176,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
                 stored.data());
         if (again) line.put("again", true);
         StoredMessage.Posting posting = Objects.requireNonNull(stored.posting());
+        line.put("stream_id", posting.streamId());
         Origin origin = noteOrigin(stored, posting);
         Object answers = posting.asked() != null ? posting.asked() : origin.answers;
         if (answers != null) line.put("answers", answers);

@@ -69,6 +69,8 @@ final class Rejection extends Exception {
             case Refusal refusal -> new Rejection(refusal.code(), refusal.hint());
             case Mailboxes.InUse _ -> taken();
             case Mailboxes.NotEmpty _ -> inUse("The mailbox is not empty. Read and acknowledge its messages first.");
+            case AmbiguousLabel it
+            when it.awaitsHost() -> of(Reason.MAILBOX_UNAVAILABLE, String.valueOf(it.getMessage()));
             case AmbiguousLabel it -> badRequest(String.valueOf(it.getMessage()));
             case Placement.Unsuitable unsuitable -> badRequest(String.valueOf(unsuitable.getMessage()));
             case StorageFailure it

@@ -65,7 +65,7 @@ public final class AotTraining {
             Client.await(sender.send("stream", address, new byte[20_000]));
             for (Event event = receiver.poll(TIMEOUT); event != null; event = receiver.poll(TIMEOUT)) {
                 if (!(event instanceof Event.Message message)) continue;
-                Client.await(receiver.ack(message.stream(), message.seq()));
+                Client.await(receiver.ack(message));
                 break;
             }
             Main.run("ping", "--data", data, address);

@@ -101,7 +101,7 @@ final class DemoCommand implements Callable<Integer> {
                 if (!(journalist.next() instanceof Event.Message message)) continue;
                 say("The journalist reads: \""
                         + ListenCommand.harmless(message.data()).strip() + "\"");
-                var _ = journalist.ack(message.stream(), message.seq());
+                var _ = journalist.ack(message);
             }
         } catch (IOException _) {
             // The journalist's router has stopped, and the demonstration with it.

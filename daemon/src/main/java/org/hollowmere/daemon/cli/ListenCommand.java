@@ -89,7 +89,7 @@ final class ListenCommand extends ClientCommand {
             output.syncIfFile();
             shown++;
             try {
-                Client.await(router.ack(message.stream(), message.seq()));
+                Client.await(router.ack(message));
             } catch (Refusal e) {
                 String outcome = mailbox ? "The mailbox may show this message again" : "The sender will get no receipt";
                 output.progress("(" + outcome + ": " + e.code() + ".)");

@@ -39,7 +39,7 @@ class HostedStorageTest {
     /** A message takes at most 600 ms each way. */
     private static final long ROUND_TRIP_MILLIS = 1_300;
 
-    private static final Fact ACK = new Fact.Ack(List.of(new Fact.Ack.Entry(1, 2, 3, true, 0)));
+    private static final Fact ACK = new Fact.Ack(List.of(new Fact.Ack.Entry(1, 2, 3, true)));
 
     /** One run of the mailbox, on a machine of its own. */
     private static final class Run {
@@ -152,7 +152,7 @@ class HostedStorageTest {
         World.run(Seeds.of(10), world -> {
             var run = new Run(world);
             for (long seq = 0; seq < 100; seq++) {
-                List<Fact> ack = List.of(new Fact.Ack(List.of(new Fact.Ack.Entry(1, seq, 0, true, 0))));
+                List<Fact> ack = List.of(new Fact.Ack(List.of(new Fact.Ack.Entry(1, seq, 0, true))));
                 if (seq != 50) {
                     run.mail.write(ack);
                     continue;

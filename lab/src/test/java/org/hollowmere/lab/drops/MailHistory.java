@@ -49,16 +49,19 @@ final class MailHistory {
                         .onShown(
                                 fields[1],
                                 fields[2],
+                                fields.length > 6 ? fields[6] : MailModel.NO_ID,
                                 parseLong(fields[3]),
                                 fields[4].equals("again"),
                                 fields[5].equals("gap"));
             case "asks" -> connection(fields[0]).onAsked(fields[1], fields[2]);
-            case "acks" ->
+            case "acks", "acks-id" ->
                 connection(fields[0])
-                        .onAck(connection(fields[1]).shown.stream()
-                                .filter(it -> it.stream().equals(fields[3]) && it.seq() == parseLong(fields[4]))
-                                .findFirst()
-                                .orElseThrow());
+                        .onAck(
+                                connection(fields[1]).shown.stream()
+                                        .filter(it -> it.stream().equals(fields[3]) && it.seq() == parseLong(fields[4]))
+                                        .findFirst()
+                                        .orElseThrow(),
+                                words[1].equals("acks-id"));
             case "answered" -> model.sentAcks.get(parseInt(fields[0])).onAnswered(Reply.valueOf(fields[1]));
             case "deleting" -> model.onDeleting(fields[0], Boolean.parseBoolean(fields[1]));
             case "deleted" -> model.sentDeletions.get(parseInt(fields[0])).onAnswered(Reply.valueOf(fields[1]));

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 final class MailModel {
     static final long KEY_MILLIS = Duration.ofDays(7).toMillis();
     static final long NEVER = Long.MAX_VALUE;
+    static final String NO_ID = "-";
 
     private static final long KEY_OUTLASTS_LETTER_MILLIS = Duration.ofDays(1).toMillis();
     private static final long CLOCKS_DIFFER_MILLIS = 10_000;
@@ -28,7 +29,9 @@ final class MailModel {
         /** It may have taken effect. */
         FAILED,
         /** It has had none. */
-        REFUSED
+        REFUSED,
+        /** Nor has this ack, for want of the third host. */
+        UNPROVEN
     }
 
     /** Why less is promised of some mail. */
@@ -84,7 +87,8 @@ final class MailModel {
         }
     }
 
-    record Showing(Connection connection, String stream, long seq, Copy copy, boolean gap, long at) {
+    /** @param id its stream's, which an earlier release did not tell */
+    record Showing(Connection connection, String stream, String id, long seq, Copy copy, boolean gap, long at) {
         private boolean isUnderRoutersLabel() {
             return ROUTERS_LABEL.matcher(stream).matches();
         }
@@ -108,12 +112,12 @@ final class MailModel {
             this.router = router;
         }
 
-        void onShown(String text, String label, long seq, boolean again, boolean gap) {
-            record("shown", number, text, label, seq, again ? "again" : "new", gap ? "gap" : "-");
+        void onShown(String text, String label, String id, long seq, boolean again, boolean gap) {
+            record("shown", number, text, label, seq, again ? "again" : "new", gap ? "gap" : "-", id);
             check(byText.containsKey(text), "shown though never sent", text);
             Copy copy = copy(text);
             Mail mail = copy.mail;
-            var showing = new Showing(this, label, seq, copy, gap, ++clock);
+            var showing = new Showing(this, label, id, seq, copy, gap, ++clock);
             check(!copy.isRefused, "shown though not delivered", text);
             checkOrder(showing);
             for (Question it : questions) {
@@ -168,6 +172,7 @@ final class MailModel {
                         || isLabelInDoubt(copy)
                         || (first.at <= upgradedAt && first.isUnderRoutersLabel() && !next.isUnderRoutersLabel());
                 check(first.copy == copy && first.seq == next.seq && isSame, "renamed", copy.text);
+                check(first.id.equals(next.id) || first.id.equals(NO_ID), "under another id", copy.text);
             }
         }
 
@@ -197,9 +202,9 @@ final class MailModel {
                             || shown.stream().noneMatch(it -> it.stream.equals(other.stream)));
         }
 
-        Ack onAck(Showing upTo) {
-            record("acks", number, upTo.connection.number, upTo.copy.text, upTo.stream, upTo.seq);
-            return new Ack(upTo, this);
+        Ack onAck(Showing upTo, boolean byId) {
+            record(byId ? "acks-id" : "acks", number, upTo.connection.number, upTo.copy.text, upTo.stream, upTo.seq);
+            return new Ack(upTo, this, byId);
         }
 
         void checkHasSeenAll() {
@@ -230,17 +235,21 @@ final class MailModel {
         private final int number = sentAcks.size();
         private final Showing upTo;
         private final Connection on;
+        private final boolean byId;
         private final List<Question> successors = new ArrayList<>();
         private final List<Mail> meant = new ArrayList<>();
         private long doneAt = NEVER;
 
-        private Ack(Showing upTo, Connection on) {
+        private Ack(Showing upTo, Connection on, boolean byId) {
+            this.byId = byId;
             this.upTo = upTo;
             this.on = on;
             acks.add(this);
             sentAcks.add(this);
             upTo.connection.showingsUpTo(upTo).forEach(it -> meant.add(it.copy.mail));
             if (upTo.isUnderRoutersLabel()) on.showingsUpTo(upTo).forEach(it -> meant.add(it.copy.mail));
+            for (Showing it : on.shown)
+                if (byId && it.id.equals(upTo.id) && it.seq <= upTo.seq) meant.add(it.copy.mail);
             questions.forEach(this::consider);
         }
 
@@ -256,9 +265,9 @@ final class MailModel {
                             : hasExpired(it.copy) || (mayBeLone(it.copy) && it.copy.mail.copies.size() > 1);
                     if (!mayBeReplaced) it.copy.mail.acknowledgedAt = Math.min(it.copy.mail.acknowledgedAt, doneAt);
                 }
-            } else if (reply == Reply.REFUSED) {
-                boolean mayBeAmbiguous = usesOf(upTo.stream) > 1 || excuses.contains(Excuse.LIAR);
-                check(mayBeAmbiguous && !isAskers(), "refused", "the ack of " + upTo.copy.text);
+            } else if (reply != Reply.FAILED) {
+                boolean isInDoubt = reply == Reply.UNPROVEN ? !upTo.isUnderRoutersLabel() : usesOf(upTo.stream) > 1;
+                check(isInDoubt && !byId && !isAskers(), "refused", "the ack of " + upTo.copy.text);
                 acks.remove(this);
             }
         }
@@ -268,16 +277,16 @@ final class MailModel {
                     && questions.stream().anyMatch(it -> it.asker.equals(on) && it.answers.contains(upTo.copy));
         }
 
-        /** Under a label that is used again: it comes too late, or only one host has had room to record the other use. */
+        /** It comes too late, under a label that is used again. */
         private boolean mayMeanAnotherStream() {
             return usesOf(upTo.stream) > 1
+                    && !byId
                     && !isAskers()
-                    && (excuses.contains(Excuse.FULL_DISK)
-                            || now.getAsLong() - upTo.connection.openedAtMillis > KEY_MILLIS);
+                    && now.getAsLong() - upTo.connection.openedAtMillis > KEY_MILLIS;
         }
 
         private void consider(Question question) {
-            if (mayHaveTakenLabel(question)) successors.add(question);
+            if (!byId && mayHaveTakenLabel(question)) successors.add(question);
         }
 
         private boolean mayName(Mail mail) {

@@ -23,6 +23,7 @@ import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.lab.drops.MailModel.Reply;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.mail.AmbiguousLabel;
 import org.hollowmere.mail.Mailbox;
 import org.hollowmere.mail.MailboxCursor;
 import org.hollowmere.mail.Mailboxes;
@@ -63,6 +64,23 @@ final class MailRouter {
             });
         }
 
+        void ack(MailModel.Showing upTo, boolean byId) {
+            MailModel.Ack ack = connection.onAck(upTo, byId);
+            unansweredAcks++;
+            var _ = cursor.ack(byId ? upTo.id() : upTo.stream(), upTo.seq(), failure -> {
+                unansweredAcks--;
+                if (failure != null) log("fails an ack: " + failure);
+                Reply reply = switch (failure) {
+                    case null -> Reply.DONE;
+                    case AmbiguousLabel it -> it.awaitsHost() ? Reply.UNPROVEN : Reply.REFUSED;
+                    default -> Reply.FAILED;
+                };
+                ack.onAnswered(reply);
+                boolean goesById = upTo.seq() % 2 == 0 && !upTo.id().equals(MailModel.NO_ID);
+                if (reply == Reply.UNPROVEN && goesById) withReader(reader -> reader.ack(upTo, true));
+            });
+        }
+
         @Override
         public boolean wantsMessages() {
             return isOpen && credit > 0;
@@ -72,12 +90,14 @@ final class MailRouter {
         public boolean onStoredMessage(StoredMessage stored, boolean again, Runnable putBack) {
             if (credit == 0) return false;
             credit--;
+            StoredMessage.Posting posting = Objects.requireNonNull(stored.posting());
             connection.onShown(
                     new String(stored.data(), StandardCharsets.US_ASCII).trim(),
                     stored.stream(),
+                    posting.streamId(),
                     stored.seq(),
                     again,
-                    stored.posting() != null && stored.posting().followsGap());
+                    posting.followsGap());
             return true;
         }
 
@@ -287,19 +307,10 @@ final class MailRouter {
         });
     }
 
+    /** Under its label. If that needs a host that is not heard, it goes by the stream's id, but only for every other {@code seq}. */
     void ack(MailModel.Showing upTo) {
         withReader(reader -> {
-            if (!reader.connection.canMean(upTo)) return;
-            MailModel.Ack ack = reader.connection.onAck(upTo);
-            reader.unansweredAcks++;
-            var _ = reader.cursor.ack(upTo.stream(), upTo.seq(), failure -> {
-                reader.unansweredAcks--;
-                if (failure != null) log("fails an ack: " + failure);
-                ack.onAnswered(
-                        failure == null
-                                ? Reply.DONE
-                                : failure instanceof StorageFailure ? Reply.FAILED : Reply.REFUSED);
-            });
+            if (reader.connection.canMean(upTo)) reader.ack(upTo, false);
         });
     }
 

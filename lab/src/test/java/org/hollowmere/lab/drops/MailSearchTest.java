@@ -104,6 +104,15 @@ class MailSearchTest {
         World.run(seed, world -> assertThat(new DrawnMailStory(world).tell()).isPositive());
     }
 
+    /** journal/bugs/label-reused-during-its-ack.md has their causes. */
+    @ParameterizedTest
+    @ValueSource(longs = {424146, 424360, 620261, 640082, 936152, 2060082})
+    void storiesOfLabelsThatWereUsedAgain(long seed) throws Exception {
+        World.run(
+                seed,
+                world -> assertThat(new DrawnMailStory(world).hostile().tell()).isPositive());
+    }
+
     @Test
     void aMessageWhoseTextAFileHasErasedIsNotShownEmptyAfterAMove() throws Exception {
         World.run(

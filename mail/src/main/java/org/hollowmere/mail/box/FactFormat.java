@@ -2,6 +2,7 @@ package org.hollowmere.mail.box;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
@@ -55,7 +56,6 @@ public final class FactFormat {
             case Fact.Label label -> {
                 Encoding.writeText(out.bytes(label.letter().toBytes()), label.label());
                 out.i64(label.stream()).i64(label.last()).i64(label.at());
-                for (MessageName name : label.after()) write(name, out);
                 // A use must outlast a week of repeated acks, however long its letter had waited.
                 boolean isLater = label.at() / 1000 > label.letter().began();
                 yield byContent(
@@ -69,7 +69,7 @@ public final class FactFormat {
                             .i64(it.seq())
                             .i64(it.sentBy())
                             .flag(it.isExact())
-                            .i64(it.label());
+                            .i64(0);
                 yield new Item(new Name(Section.ACKS, byTime.get()), 0, out.toBytes());
             }
             case Fact.Done done -> {
@@ -96,11 +96,11 @@ public final class FactFormat {
             }
             case SKIPS ->
                 new Fact.Skip(Position.read(in), in.i64(), rest(in, _ -> new Fact.Skip.Range(in.i64(), in.i64())));
-            case LABELS ->
-                new Fact.Label(
-                        Position.read(in), Encoding.text(in), in.i64(), in.i64(), in.i64(), rest(in, FactFormat::name));
+            case LABELS -> new Fact.Label(Position.read(in), Encoding.text(in), in.i64(), in.i64(), in.i64());
             case ACKS ->
-                new Fact.Ack(rest(in, _ -> new Fact.Ack.Entry(in.i64(), in.i64(), in.i64(), in.flag(), in.i64())));
+                new Fact.Ack(rest(in, FactFormat::ack).stream()
+                        .flatMap(Optional::stream)
+                        .toList());
             case DONE -> new Fact.Done(rest(in, FactFormat::key));
             default -> throw new Malformed("it is no fact");
         };
@@ -134,6 +134,12 @@ public final class FactFormat {
             case IN_STREAM -> new Fact.Pick.Copy(seq, key, new MessageName(stream, seq));
             case ALONE -> new Fact.Pick.Copy(seq, key, name(in));
         };
+    }
+
+    /** One that ends in any other number than 0 rested on a guess at its stream, and does not count. */
+    private static Optional<Fact.Ack.Entry> ack(WireReader in) throws Malformed {
+        var entry = new Fact.Ack.Entry(in.i64(), in.i64(), in.i64(), in.flag());
+        return in.i64() == 0 ? Optional.of(entry) : Optional.empty();
     }
 
     private static void write(Key key, WireWriter out) {

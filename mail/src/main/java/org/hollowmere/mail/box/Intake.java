@@ -144,7 +144,7 @@ final class Intake {
             StoredLetter letter = parcel.toLetter(storage.isRemote());
             ledger.onWriting(letter.stream(), letter.last());
             if (parcel.hasReadersLabel())
-                labels.add(ledger.labelFor(letter, parcel.label().toString()));
+                labels.add(Fact.Label.of(letter, parcel.label().toString(), letter.sentAt()));
         }
         Map<Position, StorageFailure> refused = storage.append(parcels, labels, deadlines, clock.getAsLong());
         for (Parcel parcel : parcels) {

@@ -23,6 +23,7 @@ import org.hollowmere.mail.facts.Reading;
 import org.hollowmere.mail.facts.Showing;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StoredLetter;
+import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.facts.Sweeper;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.store.platform.Futures;
@@ -424,7 +425,11 @@ public final class MailStore implements AutoCloseable {
     private static Shown shown(Showing it) {
         StoredLetter letter = it.letter();
         var posting = new StoredMessage.Posting(
-                letter.header(), letter.position().isInDrop(), letter.label(), it.followsGap());
+                StreamLabels.of(it.name().stream()),
+                letter.header(),
+                letter.position().isInDrop(),
+                letter.label(),
+                it.followsGap());
         return new Shown(
                 new StoredMessage(
                         it.label(), it.name().seq(), letter.from(), it.part().data(), posting),

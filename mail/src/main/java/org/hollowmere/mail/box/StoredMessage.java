@@ -13,12 +13,17 @@ public record StoredMessage(
     /**
      * What else is known of one that is shown.
      *
+     * @param streamId the router's label for its stream, which is the same on every connection
      * @param header that of its stream, which says where answers go and what it answers
      * @param asked the label that a reader chose for its stream, also if it is shown under another
      * @param followsGap whether the stream's messages before it have expired unread, or are lost
      */
     public record Posting(
-            byte[] header, boolean isInDrop, @Nullable Object asked, boolean followsGap) {}
+            String streamId,
+            byte[] header,
+            boolean isInDrop,
+            @Nullable Object asked,
+            boolean followsGap) {}
 
     public StoredMessage(Object label, long seq, Address from, byte[] data) {
         this(label, seq, from, data, null);

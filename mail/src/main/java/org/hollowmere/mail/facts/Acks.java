@@ -46,7 +46,9 @@ public final class Acks {
         /** It is known to name no message. */
         NOTHING,
         /** Its label may mean more than one stream, so it was not written. */
-        AMBIGUOUS
+        AMBIGUOUS,
+        /** Another connection chose its label, and a host was not heard, which may know of another use. So it was not written. */
+        UNPROVEN
     }
 
     /**
@@ -87,9 +89,12 @@ public final class Acks {
         this.now = now;
     }
 
-    /** It takes one round trip. A label that another connection chose takes one more before it. */
+    /**
+     * It takes one round trip. A label that another connection chose takes one more before it, to all three hosts: of the two that have
+     * recorded a use, one may lie.
+     */
     public static Outcome write(Ledger ledger, List<Request> requests, long now) throws StorageFailure {
-        boolean knowsAllLabels = requests.stream().anyMatch(Request::isCarried) && ledger.list(ledger.hearsAll());
+        boolean knowsAllLabels = requests.stream().anyMatch(Request::isCarried) && ledger.list(true);
         Acks acks = ledger.think(facts -> new Acks(facts, ledger.isOneCopy(), knowsAllLabels, now));
         List<Resolved> resolved =
                 requests.stream().map(it -> ledger.think(_ -> acks.resolve(it))).toList();
@@ -97,17 +102,8 @@ public final class Acks {
         all.addAll(Sweeper.asFacts(
                 resolved.stream().flatMap(it -> Stream.ofNullable(it.entry)).toList(), acks.done));
         ledger.write(all);
-        return ledger.think(facts -> {
-            acks.onceWritten.forEach(Runnable::run);
-            // This run may have stored an answer under the same label meanwhile.
-            return new Outcome(
-                    resolved.stream()
-                            .map(it -> it.entry == null || facts.labels().allows(it.entry)
-                                    ? it
-                                    : new Resolved(Result.AMBIGUOUS))
-                            .toList(),
-                    acks.unmet);
-        });
+        ledger.change(_ -> acks.onceWritten.forEach(Runnable::run));
+        return new Outcome(resolved, acks.unmet);
     }
 
     /** Whether each names a message that its own connection has been given. */
@@ -118,41 +114,40 @@ public final class Acks {
     private Resolved resolve(Request request) {
         Progress progress = request.connection.progress();
         if (StreamLabels.isRouters(request.label))
-            return resolve(progress, StreamLabels.numberOf(request.label), request.seq, 0);
-        long label = LabelUses.numberOf(request.label);
-        Set<Long> users = facts.labels().usersOf(label);
+            return resolve(progress, StreamLabels.numberOf(request.label), request.seq);
+        Set<Long> users = facts.labels().usersOf(LabelUses.numberOf(request.label));
         if (request.stream != null) users.add(request.stream);
         Resolved resolved;
         if (request.isCarried) {
-            if (users.size() != 1) return new Resolved(users.isEmpty() ? Result.NOTHING : Result.AMBIGUOUS);
-            resolved = resolve(progress, users.iterator().next(), request.seq, knowsAllLabels ? 0 : label);
+            if (users.size() > 1) return new Resolved(Result.AMBIGUOUS);
+            if (!knowsAllLabels) return new Resolved(Result.UNPROVEN);
+            if (users.isEmpty()) return new Resolved(Result.NOTHING);
+            resolved = resolve(progress, users.iterator().next(), request.seq);
         } else if (!request.isOfWhatWasGiven() && users.stream().anyMatch(it -> !it.equals(request.stream))) {
             return new Resolved(Result.AMBIGUOUS); // It can only be an old ack, of another stream.
         } else if (request.stream == null) {
             return new Resolved(Result.NOTHING);
         } else {
-            resolved = resolve(progress, request.stream, Math.min(request.seq, progress.givenUpTo(request.stream)), 0);
+            resolved = resolve(progress, request.stream, Math.min(request.seq, progress.givenUpTo(request.stream)));
         }
         if (resolved.entry != null) renew(request.label, resolved.entry);
         return resolved;
     }
 
-    /** @param label 0, or the one on which the ack depends, since a host may hide that another stream has had it */
-    private Resolved resolve(Progress progress, long stream, long wanted, long label) {
+    private Resolved resolve(Progress progress, long stream, long wanted) {
         long given = progress.givenUpTo(stream);
         long seq = wanted <= given ? wanted : Math.min(wanted, mostShown(stream, wanted));
         if (seq < 0) return new Resolved(Result.NOTHING);
         var name = new MessageName(stream, seq);
         Inventory.Header letter = facts.inventory().letterReaching(name);
-        if (letter == null && seq > given && facts.standingOf(name, 0) == Standing.UNREAD) unmet.add(name);
+        if (letter == null && seq > given && !facts.isReached(name, 0)) unmet.add(name);
 
         // An ack of a message that is not known to exist must not reach mail that comes later.
         boolean exists =
                 letter != null || seq <= Math.max(given, facts.inventory().writtenUpTo(stream));
         long sentBy = Math.max(now + CLOCK_MILLIS, letter == null ? 0 : letter.sentAt());
-        var entry = new Fact.Ack.Entry(stream, seq, exists && label == 0 ? Long.MAX_VALUE : sentBy, true, label);
-        if (!facts.labels().allows(entry)) return new Resolved(Result.AMBIGUOUS);
-        if (label == 0) settleKeys(progress, new MessageName(stream, Math.min(seq, given)), seq);
+        var entry = new Fact.Ack.Entry(stream, seq, exists ? Long.MAX_VALUE : sentBy, true);
+        settleKeys(progress, new MessageName(stream, Math.min(seq, given)), seq);
         return new Resolved(Result.DONE, entry, letter == null ? null : letter.position());
     }
 
@@ -186,7 +181,6 @@ public final class Acks {
     private void renew(String label, Fact.Ack.Entry ack) {
         Inventory.Header letter = facts.inventory().letterReaching(new MessageName(ack.stream(), 0));
         if (letter == null || facts.labels().hasUse(LabelUses.numberOf(label), ack.stream(), now, false)) return;
-        labels.add(new Fact.Label(
-                letter.position(), label, ack.stream(), letter.last(), LabelUses.periodOf(now), List.of()));
+        labels.add(new Fact.Label(letter.position(), label, ack.stream(), letter.last(), LabelUses.periodOf(now)));
     }
 }

@@ -35,13 +35,15 @@ public sealed interface Fact {
      * @param label as text
      * @param last the letter's last {@code seq}
      * @param at the network's time at which it was stored, or that at which it was shown, rounded down to 12 hours
-     * @param after the acks {@linkplain Ack.Entry#label under this label} that had been made before
      */
-    record Label(Position letter, String label, long stream, long last, long at, List<MessageName> after)
-            implements Fact {
+    record Label(Position letter, String label, long stream, long last, long at) implements Fact {
+        public static Label of(StoredLetter letter, String label, long at) {
+            return new Label(letter.position(), label, letter.stream(), letter.last(), at);
+        }
+
         /** The same, with a hash in place of its label. */
         public Label withoutText() {
-            return new Label(letter, LabelUses.numbered(label), stream, last, at, after);
+            return new Label(letter, LabelUses.numbered(label), stream, last, at);
         }
     }
 
@@ -52,10 +54,8 @@ public sealed interface Fact {
          *
          * @param sentBy it reaches only letters that were sent by this time
          * @param isExact whether it names its own message for certain. Otherwise it passes that one too, as it does those before it.
-         * @param label 0, or a hash of the reader's label that was taken to mean this stream. It then counts only
-         *     while no other stream is known to have had that label before.
          */
-        public record Entry(long stream, long seq, long sentBy, boolean isExact, long label) {}
+        public record Entry(long stream, long seq, long sentBy, boolean isExact) {}
     }
 
     /** These keys are acknowledged for good. */

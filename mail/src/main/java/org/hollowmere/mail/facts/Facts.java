@@ -61,17 +61,9 @@ final class Facts {
     Facts(Rows rows) {
         space = new Table.Space(rows, () -> clock);
         acks = space.table(
-                it -> List.of(
-                        it.entry.stream(),
-                        it.entry.seq(),
-                        it.entry.sentBy(),
-                        it.entry.isExact(),
-                        it.entry.label(),
-                        it.isWritten),
+                it -> List.of(it.entry.stream(), it.entry.seq(), it.entry.sentBy(), it.entry.isExact(), it.isWritten),
                 in -> new MetAck(
-                        new Fact.Ack.Entry(in.number(), in.number(), in.number(), in.flag(), in.number()),
-                        in.flag(),
-                        in.stamp()));
+                        new Fact.Ack.Entry(in.number(), in.number(), in.number(), in.flag()), in.flag(), in.stamp()));
         done = space.table(it -> List.of(it.key, it.isWritten), in -> new Done(in.key(), in.flag()));
         copies = space.table(Facts::fieldsOf, Facts::copy);
         names = space.table(it -> List.of(it.name, it.key), in -> new Named(in.name(), in.key()));
@@ -143,9 +135,9 @@ final class Facts {
         return best;
     }
 
-    /** Of a place in a stream. A keyed message that was skipped there may be unread all the same. */
-    Standing standingOf(MessageName name, long sentAt) {
-        return standingOf(name, sentAt, Reach.ANY);
+    /** Whether an ack reaches that place in a stream. A keyed message that was skipped there may be unread all the same. */
+    boolean isReached(MessageName name, long sentAt) {
+        return standingOf(name, sentAt, Reach.ANY) != Standing.UNREAD;
     }
 
     /** The key that is done, and that this one repeats. One that came through the drop is preferred, since it lasts longer. */
@@ -188,7 +180,7 @@ final class Facts {
         return names.from(stream, from);
     }
 
-    /** Those that reach that {@code seq}, if they count at all. */
+    /** Those that reach that {@code seq}. */
     Iterable<MetAck> acks(long stream, long from) {
         return acks.from(stream, from);
     }
@@ -196,28 +188,12 @@ final class Facts {
     /** The highest {@code seq} that an ack reaches on that stream, in a letter of that time, if it is above {@code known}. */
     long ackedUpTo(long stream, long known, long sentAt) {
         long upTo = known;
-        for (MetAck ack : acks.from(stream, known + 1))
-            if (ack.entry.sentBy() >= sentAt && labels.allows(ack.entry)) upTo = ack.entry.seq();
+        for (MetAck ack : acks.from(stream, known + 1)) if (ack.entry.sentBy() >= sentAt) upTo = ack.entry.seq();
         return upTo;
     }
 
-    /** An ack from that {@code seq} on that hides mail by a reader's label, which three hosts have yet to vouch for. */
-    Fact.Ack.@Nullable Entry unprovenAck(long stream, long from) {
-        Fact.Ack.Entry unproven = null;
-        for (MetAck ack : acks.from(stream, from)) {
-            var name = new MessageName(stream, ack.entry.seq());
-            if (labels.allows(ack.entry)
-                    && !standingOf(name, ack.entry.sentBy()).isAtLeast(Standing.PROVEN)) unproven = ack.entry;
-        }
-        return unproven;
-    }
-
     boolean hasAck(Fact.Ack.Entry it) {
-        return acks.has(it.stream(), it.seq(), it.sentBy(), it.isExact(), it.label());
-    }
-
-    boolean isProven(MetAck ack) {
-        return labels.allows(ack.entry) && (ack.entry.label() == 0 || ack.metAt < heardAllAt);
+        return acks.has(it.stream(), it.seq(), it.sentBy(), it.isExact());
     }
 
     boolean isSkipped(MessageName name) {
@@ -279,10 +255,8 @@ final class Facts {
             boolean isOwn = ack.entry.seq() == name.seq();
             if (!isOwn && reach == Reach.ONLY_EXACT) break;
             boolean isExact = isOwn && ack.entry.isExact();
-            if (ack.entry.sentBy() < sentAt || (reach == Reach.ONLY_EXACT && !isExact) || !labels.allows(ack.entry))
-                continue;
-            boolean isCertain = ack.entry.label() == 0 && (isExact || reach == Reach.ANY);
-            if (isCertain || ack.metAt < heardAllAt) return Standing.PROVEN;
+            if (ack.entry.sentBy() < sentAt || (reach == Reach.ONLY_EXACT && !isExact)) continue;
+            if (isExact || reach == Reach.ANY || ack.metAt < heardAllAt) return Standing.PROVEN;
             best = best.or(ack.metAt < heardTwoAt ? Standing.HIDDEN : Standing.UNCHECKED);
             if (--left == 0) break;
         }
@@ -298,7 +272,7 @@ final class Facts {
     private void learn(Fact.Ack.Entry entry, boolean isWritten) {
         if (!acks.add(new MetAck(entry, isWritten, clock))) return;
         inventory.onAcked(entry);
-        labels.learn(entry);
+        labels.forgetText(new MessageName(entry.stream(), entry.seq()));
     }
 
     private void learn(Fact.Pick pick, boolean isChosen) {

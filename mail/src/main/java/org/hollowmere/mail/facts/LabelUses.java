@@ -22,34 +22,17 @@ final class LabelUses {
     /** What a label begins with that is known only by its number. */
     private static final String NUMBERED = "\0";
 
-    private record Use(long label, long stream, long at, Position letter, boolean isWritten) {}
-
-    /** A stream had the label only after that ack had been made. */
-    private record Later(long label, long stream, MessageName ack) {}
-
-    /** An ack that rests on its stream having been the label's only one. */
-    private record Claim(long label, long stream, long seq, long sentBy) {
-        static Claim of(Fact.Ack.Entry ack) {
-            return new Claim(ack.label(), ack.stream(), ack.seq(), ack.sentBy());
-        }
-    }
+    private record Use(long label, long stream, long at, boolean isWritten) {}
 
     private record Text(MessageName last, String label) {}
 
     private final Table<Use> uses;
-    private final Table<Later> later;
-    private final Table<Claim> claims;
     private final Table<Text> texts;
 
     LabelUses(Table.Space space) {
         uses = space.table(
-                it -> List.of(it.label, it.stream, it.at, it.letter, it.isWritten),
-                in -> new Use(in.number(), in.number(), in.number(), in.position(), in.flag()));
-        later = space.table(
-                it -> List.of(it.label, it.stream, it.ack), in -> new Later(in.number(), in.number(), in.name()));
-        claims = space.table(
-                it -> List.of(it.label, it.stream, it.seq, it.sentBy),
-                in -> new Claim(in.number(), in.number(), in.number(), in.number()));
+                it -> List.of(it.label, it.stream, it.at, it.isWritten),
+                in -> new Use(in.number(), in.number(), in.number(), in.flag()));
         texts = space.table(LabelUses::fieldsOf, LabelUses::text);
     }
 
@@ -72,15 +55,9 @@ final class LabelUses {
     void learn(Fact.Label fact, boolean isWritten) {
         long label = numberOf(fact.label());
         if (!hasUse(label, fact.stream(), fact.at(), isWritten))
-            uses.add(new Use(label, fact.stream(), fact.at(), fact.letter(), isWritten));
-        for (MessageName ack : fact.after()) later.add(new Later(label, fact.stream(), ack));
+            uses.add(new Use(label, fact.stream(), fact.at(), isWritten));
         if (!fact.label().startsWith(NUMBERED))
             texts.add(new Text(new MessageName(fact.stream(), fact.last()), fact.label()));
-    }
-
-    void learn(Fact.Ack.Entry ack) {
-        if (ack.label() == 0) forgetText(new MessageName(ack.stream(), ack.seq()));
-        else claims.add(Claim.of(ack));
     }
 
     /** Whether that use is known for this period, or a later one. */
@@ -96,20 +73,7 @@ final class LabelUses {
         for (Use use : uses.with(label)) newest = Math.max(newest, use.at);
         var streams = new LinkedHashSet<Long>();
         for (Use use : uses.with(label)) if (use.at + LIFE_MILLIS >= newest) streams.add(use.stream);
-        for (long stream : List.copyOf(streams))
-            for (Claim claim : claims.with(label, stream)) streams.addAll(rivalsOf(claim));
         return streams;
-    }
-
-    /**
-     * False if the application may have meant another stream, which had that label before the ack. It falls with an earlier ack
-     * too, however old that is, since a reader may have been shown only what followed that one.
-     */
-    boolean allows(Fact.Ack.Entry ack) {
-        if (ack.label() == 0) return true;
-        for (Claim earlier : claims.with(ack.label(), ack.stream()))
-            if (earlier.seq < ack.seq() && !rivalsOf(earlier).isEmpty()) return false;
-        return rivalsOf(Claim.of(ack)).isEmpty();
     }
 
     /** The labels of streams whose last known message is not acknowledged. */
@@ -122,26 +86,12 @@ final class LabelUses {
         return new ArrayList<>(labels);
     }
 
-    /** For a stream that is acknowledged for good up to there. */
-    private void forgetText(MessageName upTo) {
+    /** For a stream that is acknowledged up to there. */
+    void forgetText(MessageName upTo) {
         for (Text text : texts.with(upTo.stream())) {
             if (text.last.seq() > upTo.seq()) return;
             texts.remove(text);
         }
-    }
-
-    private List<Long> rivalsOf(Claim ack) {
-        var streams = new ArrayList<Long>();
-        for (Use use : uses.with(ack.label)) {
-            boolean isRival = use.stream != ack.stream && use.at <= ack.sentBy && use.at + LIFE_MILLIS >= ack.sentBy;
-            if (isRival && !cameAfter(use, ack)) streams.add(use.stream);
-        }
-        return streams;
-    }
-
-    private boolean cameAfter(Use use, Claim ack) {
-        for (Later it : later.with(use.label, use.stream, ack.stream)) if (it.ack.seq() >= ack.seq) return true;
-        return false;
     }
 
     private static List<Object> fieldsOf(Text text) {

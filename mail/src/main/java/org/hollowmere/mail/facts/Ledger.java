@@ -26,7 +26,6 @@ public final class Ledger {
     private final RandomGenerator random;
     private final Consumer<List<Key>> onDone;
     private volatile boolean hasListed;
-    private volatile boolean hearsAll = true;
 
     /** 0 unless two hosts have promised it to this run, and none has told of a higher one since. */
     private long ballot;
@@ -54,7 +53,6 @@ public final class Ledger {
         boolean isOfAll = store.list(ofAll, fact -> learn(List.of(fact), isOneCopy));
         change(it -> it.onListed(beganAt, isOfAll));
         hasListed = true;
-        if (ofAll || isOfAll) hearsAll = isOfAll;
         return isOfAll;
     }
 
@@ -67,26 +65,12 @@ public final class Ledger {
         return think(it -> {
             if (!it.inventory().add(letter)) return List.of();
             Object label = letter.label();
-            if (label != null) it.learn(labelOf(letter, label.toString(), letter.sentAt()), false);
+            if (label != null) it.learn(Fact.Label.of(letter, label.toString(), letter.sentAt()), false);
             boolean mayBeSpent = letter.first() <= it.inventory().highestAck(letter.stream());
             for (StoredLetter.Part part : letter.messages())
                 mayBeSpent = mayBeSpent || (part.key() != null && it.doneAs(part.key(), false) != null);
             if (mayBeSpent) it.inventory().markDue(new MessageName(letter.stream(), letter.first()));
             return isOneCopy ? it.inOrder(letter) : List.of();
-        });
-    }
-
-    /** The fact that must be stored with a new parcel of a stream that a reader has opened. This run's acks heed it from now on. */
-    public Fact.Label labelFor(StoredLetter letter, String label) {
-        return think(it -> {
-            var after = new ArrayList<MessageName>();
-            for (long other : it.labels().usersOf(LabelUses.numberOf(label))) {
-                Fact.Ack.Entry ack = other == letter.stream() ? null : it.unprovenAck(other, 0);
-                if (ack != null) after.add(new MessageName(other, ack.seq()));
-            }
-            var use = new Fact.Label(letter.position(), label, letter.stream(), letter.last(), letter.sentAt(), after);
-            it.learn(use, false);
-            return use;
         });
     }
 
@@ -109,7 +93,7 @@ public final class Ledger {
     /** Whether it has met that message's letter, or a later one of its stream. */
     public boolean hasMet(MessageName name) {
         return think(it -> it.inventory().letterReaching(name) != null
-                || it.hasAck(new Fact.Ack.Entry(name.stream(), name.seq(), Long.MAX_VALUE, false, 0)));
+                || it.hasAck(new Fact.Ack.Entry(name.stream(), name.seq(), Long.MAX_VALUE, false)));
     }
 
     /** The {@code seq}s of a file's messages whose text the {@link Sweeper} has erased, or that had none and are acknowledged. */
@@ -118,8 +102,7 @@ public final class Ledger {
                 .filter(it -> it.data().length == 0)
                 .filter(it -> it.key() != null
                         ? facts.standingOf(it.key()) == Standing.DONE
-                        : facts.standingOf(new MessageName(letter.stream(), it.seq()), letter.sentAt())
-                                != Standing.UNREAD)
+                        : facts.isReached(new MessageName(letter.stream(), it.seq()), letter.sentAt()))
                 .map(StoredLetter.Part::seq)
                 .collect(Collectors.toSet()));
     }
@@ -143,16 +126,7 @@ public final class Ledger {
 
     /** Those that readers have chosen, and that unacknowledged mail has. */
     public List<String> readersLabels(int limit) {
-        return think(it -> it.labels().unread(last -> it.standingOf(last, 0) != Standing.UNREAD, limit));
-    }
-
-    static Fact.Label labelOf(StoredLetter letter, String label, long time) {
-        return new Fact.Label(letter.position(), label, letter.stream(), letter.last(), time, List.of());
-    }
-
-    /** Whether the third host answered when it was last waited for. */
-    boolean hearsAll() {
-        return hearsAll;
+        return think(it -> it.labels().unread(last -> it.isReached(last, 0), limit));
     }
 
     FactStore store() {

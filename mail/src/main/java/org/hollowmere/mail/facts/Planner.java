@@ -64,9 +64,6 @@ final class Planner {
 
         /** An ack bears on it, and the facts have not been listed since that was met. */
         record Listing() implements Obstacle {}
-
-        /** An ack under a reader's label hides what is before it, and an ack of this would make that final. */
-        record ThirdHost() implements Obstacle {}
     }
 
     /**
@@ -139,18 +136,12 @@ final class Planner {
     private boolean followsOn(StoredLetter letter, Place place) {
         Position previous = letter.previous();
         return previous.compareTo(place.letter()) <= 0
-                || isPassed(
-                        facts,
-                        new MessageName(letter.stream(), letter.first()),
-                        letter.sentAt(),
-                        previous,
-                        Standing.UNCHECKED);
+                || isPassed(facts, new MessageName(letter.stream(), letter.first()), letter.sentAt(), previous);
     }
 
-    /** Whether all before a letter is acknowledged at least so far. Only acknowledged mail is erased, or goes below the floor. */
-    static boolean isPassed(Facts facts, MessageName first, long sentAt, Position previous, Standing least) {
-        return facts.standingOf(new MessageName(first.stream(), first.seq() - 1), timeOf(previous, sentAt))
-                        .isAtLeast(least)
+    /** Whether all before a letter is acknowledged. Only acknowledged mail is erased, or goes below the floor. */
+    static boolean isPassed(Facts facts, MessageName first, long sentAt, Position previous) {
+        return facts.isReached(new MessageName(first.stream(), first.seq() - 1), timeOf(previous, sentAt))
                 || facts.inventory().isErased(previous)
                 || (!previous.isInDrop() && previous.began() < facts.floor());
     }
@@ -179,7 +170,6 @@ final class Planner {
             Obstacle obstacle = draft.add(part);
             if (obstacle != null) return new Step.Wait(letter, obstacle);
         }
-        if (draft.needsThirdHost()) return new Step.Wait(letter, new Obstacle.ThirdHost());
         draft.shownKeys.forEach((high, some) ->
                 keys.computeIfAbsent(high, _ -> new ArrayList<>()).addAll(some));
         Step.Take step = draft.finish();
@@ -194,7 +184,6 @@ final class Planner {
     /** The step for one letter, message by message. */
     private final class Draft {
         final StoredLetter letter;
-        final Place before;
         final List<Fact.Pick.Copy> copies = new ArrayList<>();
         final List<Fact.Skip.Range> skips = new ArrayList<>();
         final List<Showing> showings = new ArrayList<>();
@@ -206,13 +195,10 @@ final class Planner {
 
         boolean needsPick;
         boolean owesGap;
-        long shown;
 
         Draft(StoredLetter letter, Place before) {
             this.letter = letter;
-            this.before = before;
             owesGap = before.owesGap();
-            shown = before.shown();
         }
 
         /** That is a gap, unless those messages only repeated mail that the reader has had. */
@@ -230,16 +216,15 @@ final class Planner {
         @Nullable
         Obstacle add(StoredLetter.Part part) {
             var name = new MessageName(letter.stream(), part.seq());
-            Standing place = facts.standingOf(name, letter.sentAt());
-            if (place == Standing.UNCHECKED) return new Obstacle.Listing();
+            boolean isReached = facts.isReached(name, letter.sentAt());
             Key key = part.key();
-            if (key != null) return addKeyed(part, key, name, place);
-            if (place == Standing.UNREAD) show(part, name, false);
+            if (key != null) return addKeyed(part, key, name, isReached);
+            if (!isReached) show(part, name, false);
             return null;
         }
 
         @Nullable
-        Obstacle addKeyed(StoredLetter.Part part, Key key, MessageName name, Standing place) {
+        Obstacle addKeyed(StoredLetter.Part part, Key key, MessageName name, boolean isReached) {
             Standing standing = facts.standingOf(key);
             if (standing == Standing.UNCHECKED) return new Obstacle.Listing();
             Facts.Copy pick = standing == Standing.DONE ? null : facts.pickFor(key);
@@ -250,21 +235,16 @@ final class Planner {
                 if (pick != null && !pick.name().equals(pick.shownAs())) shownAs = pick.shownAs();
                 else if (pick != null && !isPicked && isAwaited(pick)) {
                     if (!progress.hasGivenUp(pick, true)) return new Obstacle.OtherCopy(pick);
-                } else if (place == Standing.UNREAD && (pick == null || isPicked) && !facts.isSkipped(name))
-                    shownAs = name;
+                } else if (!isReached && (pick == null || isPicked) && !facts.isSkipped(name)) shownAs = name;
                 else shownAs = alone(part);
             }
-            // Alone, it would overtake what the ack hides, which may yet prove to be unread.
-            boolean overtakes = shownAs != null && pick == null && place != Standing.UNREAD;
-            if (overtakes && facts.unprovenAck(name.stream(), name.seq()) != null) return new Obstacle.ThirdHost();
             if (shownAs != null) {
                 shownKeys.computeIfAbsent(key.high(), _ -> new ArrayList<>()).add(key);
                 show(part, shownAs, pick != null && !pick.isChosen());
             }
             boolean isOver = standing.isAtLeast(Standing.PROVEN);
             // Where an ack has come first, a skip would undo it.
-            if (!name.equals(shownAs) && !isOver && place == Standing.UNREAD)
-                skip(new Fact.Skip.Range(part.seq(), part.seq()));
+            if (!name.equals(shownAs) && !isOver && !isReached) skip(new Fact.Skip.Range(part.seq(), part.seq()));
             // The ack that hides it may have had no reply, and be lost. It must then have the same name.
             if (pick != null && isPicked && standing != Standing.UNREAD) shownAs = pick.shownAs();
             copies.add(new Fact.Pick.Copy(part.seq(), key, shownAs));
@@ -302,7 +282,6 @@ final class Planner {
             boolean isNew = reader.isNew.test(letter) && !wasPicked;
             showings.add(new Showing(letter, part, name, label, owesGap, !isNew));
             owesGap = false;
-            shown = part.seq();
         }
 
         Object labelOfStream() {
@@ -310,33 +289,18 @@ final class Planner {
             if (chosen == null) return StreamLabels.of(letter.stream());
             boolean isOnlyUser =
                     Set.of(letter.stream()).containsAll(facts.labels().usersOf(LabelUses.numberOf(chosen.toString())));
-            return reader.labels.claim(chosen.toString(), letter.stream(), isOwn(), isOnlyUser)
+            boolean isOwn = letter.asker().equals(reader.asker);
+            return reader.labels.claim(chosen.toString(), letter.stream(), isOwn, isOnlyUser)
                     ? chosen
                     : StreamLabels.of(letter.stream());
         }
 
-        boolean isOwn() {
-            return letter.asker().equals(reader.asker);
-        }
-
-        boolean hasReadersLabel() {
-            return label != null && label.equals(letter.label());
-        }
-
-        /** An ack under the same label, from a connection that did not choose it, stands or falls with the earlier one. */
-        boolean needsThirdHost() {
-            return letter.label() != null
-                    && label != null
-                    && (!hasReadersLabel() || isOwn())
-                    && facts.unprovenAck(letter.stream(), before.shown() + 1) != null;
-        }
-
         Step.Take finish() {
             Fact.Label use = null;
-            if (hasReadersLabel()) {
-                String text = String.valueOf(label);
+            if (label != null && label.equals(letter.label())) {
+                String text = label.toString();
                 if (!facts.labels().hasUse(LabelUses.numberOf(text), letter.stream(), now, true))
-                    use = Ledger.labelOf(letter, text, LabelUses.periodOf(now));
+                    use = Fact.Label.of(letter, text, LabelUses.periodOf(now));
             }
             return new Step.Take(
                     letter,
@@ -344,7 +308,7 @@ final class Planner {
                     use,
                     skips.isEmpty() ? null : new Fact.Skip(letter.position(), letter.stream(), skips),
                     showings,
-                    new Place(letter.stream(), letter.position(), letter.last(), shown, owesGap));
+                    new Place(letter.stream(), letter.position(), letter.last(), owesGap));
         }
     }
 }

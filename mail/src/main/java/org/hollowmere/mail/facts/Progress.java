@@ -9,10 +9,9 @@ final class Progress {
      * Of one stream.
      *
      * @param letter the last that has been taken
-     * @param shown the last {@code seq} that was shown in the stream, or -1
      * @param owesGap whether the next message that is shown there follows a gap
      */
-    record Place(long stream, Position letter, long seq, long shown, boolean owesGap) {}
+    record Place(long stream, Position letter, long seq, boolean owesGap) {}
 
     /** A letter that waits. Its text is fetched again when its turn comes. */
     record Waiting(long stream, Position position, boolean isPreviousStored) {}
@@ -37,8 +36,8 @@ final class Progress {
     Progress(Rows rows) {
         var space = new Table.Space(rows, () -> 0);
         places = space.table(
-                it -> List.of(it.stream, it.letter, it.seq, it.shown, it.owesGap),
-                in -> new Place(in.number(), in.position(), in.number(), in.number(), in.flag()));
+                it -> List.of(it.stream, it.letter, it.seq, it.owesGap),
+                in -> new Place(in.number(), in.position(), in.number(), in.flag()));
         keys = space.table(List::of, Table.Fields::key);
         shown = space.table(it -> List.of(it.name, it.key, it.isNew), in -> new Shown(in.name(), in.key(), in.flag()));
         waiting = space.table(
@@ -57,7 +56,7 @@ final class Progress {
 
     Place placeIn(long stream) {
         Place place = places.first(stream);
-        return place != null ? place : new Place(stream, Position.START, -1, -1, false);
+        return place != null ? place : new Place(stream, Position.START, -1, false);
     }
 
     void moveTo(Place place) {

@@ -97,7 +97,7 @@ public final class Reading implements AutoCloseable {
         return isWaiting;
     }
 
-    /** Whether one of those waited for a confirmed letter, or for a host. */
+    /** Whether one of those waited for a confirmed letter. */
     public boolean lacksLetter() {
         return lacksLetter;
     }
@@ -240,9 +240,8 @@ public final class Reading implements AutoCloseable {
                 steps.stream().flatMap(it -> awaitedBy(it).stream()).distinct().toList();
         Map<Position, Finding> found =
                 sought.isEmpty() ? Map.of() : ledger.store().find(sought);
-        boolean needsAll = steps.stream().anyMatch(it -> obstacleOf(it) instanceof Obstacle.ThirdHost);
         // Absence counts only if the facts are listed afterwards: the letter may have gone for an ack.
-        if (needsAll || found.values().stream().anyMatch(Finding.Missing.class::isInstance)) ledger.list(needsAll);
+        if (found.values().stream().anyMatch(Finding.Missing.class::isInstance)) ledger.list(false);
         var next = new ArrayList<StoredLetter>();
         ledger.change(facts -> {
             for (Step step : steps) {
@@ -250,9 +249,7 @@ public final class Reading implements AutoCloseable {
                 Obstacle obstacle = obstacleOf(step);
                 if (finding == Finding.Missing.ERASED && obstacle instanceof Obstacle.Predecessor)
                     facts.inventory().onErasedBefore(step.letter());
-                boolean isStuck = finding != null
-                        ? !note(step, finding, next)
-                        : obstacle instanceof Obstacle.ThirdHost || obstacle instanceof Obstacle.Queue;
+                boolean isStuck = finding != null ? !note(step, finding, next) : obstacle instanceof Obstacle.Queue;
                 if (isStuck) progress.stuck().add(step.letter().stream());
                 next.add(step.letter());
             }

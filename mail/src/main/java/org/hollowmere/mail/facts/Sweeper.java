@@ -148,25 +148,12 @@ public final class Sweeper {
             inventory = facts.inventory();
             for (MessageName from; !isFull() && places.size() < ROUND && (from = inventory.takeDue()) != null; ) {
                 places.add(from);
-                settleLabels(from);
                 if (settleKeys(from)) erase(from);
             }
         }
 
         boolean isFull() {
             return letters.size() + parts.size() >= ROUND || keys.size() >= Fact.MAX_ENTRIES;
-        }
-
-        /** An ack under a reader's label becomes a plain one once three hosts know of no other stream that it may mean. */
-        void settleLabels(MessageName from) {
-            for (Facts.MetAck ack : facts.acks(from.stream(), from.seq())) {
-                Fact.Ack.Entry it = ack.entry();
-                if (it.label() == 0 || !facts.labels().allows(it)) continue;
-                var plain = new Fact.Ack.Entry(it.stream(), it.seq(), it.sentBy(), it.isExact(), 0);
-                if (facts.hasAck(plain)) continue;
-                if (facts.isProven(ack)) acks.add(plain);
-                else inventory.defer(from);
-            }
         }
 
         /** Makes the keys done that acks are proven to name, whether or not their letters are stored. False if the round is full. */
@@ -223,8 +210,7 @@ public final class Sweeper {
             boolean mayFollowUnread = letter.previous().equals(Position.START)
                     && letter.first() > 0
                     && !reaches(letter, letter.first() - 1, false);
-            if (!mayFollowUnread)
-                acks.add(new Fact.Ack.Entry(letter.stream(), letter.last(), Long.MAX_VALUE, false, 0));
+            if (!mayFollowUnread) acks.add(new Fact.Ack.Entry(letter.stream(), letter.last(), Long.MAX_VALUE, false));
         }
 
         /** Whether all before it is acknowledged, and no message without a key is left in it. */
@@ -241,8 +227,7 @@ public final class Sweeper {
                             facts,
                             new MessageName(letter.stream(), letter.first()),
                             letter.sentAt(),
-                            letter.previous(),
-                            Standing.PROVEN);
+                            letter.previous());
         }
 
         void eraseText(Header letter, List<Inventory.Held> held, List<Inventory.Held> spent) {
@@ -253,12 +238,11 @@ public final class Sweeper {
             parts.put(letter.position(), seq -> keyed.contains(seq) ? done.contains(seq) : seq <= upTo);
         }
 
-        /** Whether an ack reaches that message for good. */
+        /** Whether an ack reaches that message. */
         boolean reaches(Header letter, long seq, boolean mustBeWritten) {
             for (Facts.MetAck ack : facts.acks(letter.stream(), seq)) {
                 Fact.Ack.Entry it = ack.entry();
-                if (it.label() == 0 && it.sentBy() >= letter.sentAt() && (ack.isWritten() || !mustBeWritten))
-                    return true;
+                if (it.sentBy() >= letter.sentAt() && (ack.isWritten() || !mustBeWritten)) return true;
             }
             return false;
         }

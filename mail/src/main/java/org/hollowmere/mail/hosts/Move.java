@@ -211,7 +211,7 @@ public final class Move {
         return switch (fact) {
             case Fact.Pick it -> new Fact.Pick(letter, it.stream(), it.ballot(), it.count(), it.copies());
             case Fact.Skip it -> new Fact.Skip(letter, it.stream(), it.ranges());
-            case Fact.Label it -> new Fact.Label(letter, it.label(), it.stream(), it.last(), it.at(), it.after());
+            case Fact.Label it -> new Fact.Label(letter, it.label(), it.stream(), it.last(), it.at());
             default -> fact;
         };
     }

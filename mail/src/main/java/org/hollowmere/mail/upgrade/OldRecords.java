@@ -230,7 +230,7 @@ public final class OldRecords implements AutoCloseable {
     }
 
     private static Fact.Label label(Position letter, String label, long stream, long last, long at) {
-        return new Fact.Label(letter, label, stream, last, at - at % HALF_A_DAY_MILLIS, List.of());
+        return new Fact.Label(letter, label, stream, last, at - at % HALF_A_DAY_MILLIS);
     }
 
     /**
@@ -244,7 +244,6 @@ public final class OldRecords implements AutoCloseable {
                 SELECT letter, coalesce(letters.stream, notes.stream), acknowledged FROM notes LEFT JOIN letters USING (letter)
                 WHERE acknowledged > 0 AND (letters.stream IS NOT NULL OR is_unique) ORDER BY letter""",
                 row -> new Noted(OldPins.position(row), row.getLong(2), row.getLong(3)),
-                it -> out.addAck(
-                        new Fact.Ack.Entry(it.stream, it.acknowledged - 1, Long.MAX_VALUE, false, 0), it.letter));
+                it -> out.addAck(new Fact.Ack.Entry(it.stream, it.acknowledged - 1, Long.MAX_VALUE, false), it.letter));
     }
 }

@@ -23,12 +23,21 @@ class FactFormatTest {
         for (Fact fact : List.of(
                 new Fact.Pick(LETTER, -9, (1L << 39) - 2, (1 << 24) - 1, copies),
                 new Fact.Skip(LETTER, -9, List.of(new Fact.Skip.Range(0, 4), new Fact.Skip.Range(7, 7))),
-                new Fact.Label(LETTER, "größe", -9, 4, 5, List.of(new MessageName(6, 7))),
-                new Fact.Ack(List.of(new Fact.Ack.Entry(-9, 1, 2, true, 3), new Fact.Ack.Entry(4, 5, 6, false, 0))),
+                new Fact.Label(LETTER, "größe", -9, 4, 5),
+                new Fact.Ack(List.of(new Fact.Ack.Entry(-9, 1, 2, true), new Fact.Ack.Entry(4, 5, 6, false))),
                 new Fact.Done(List.of(KEY)))) {
             assertThat(FactFormat.of(FactFormat.toItem(fact, () -> Position.START)))
                     .isEqualTo(fact);
         }
+    }
+
+    @Test
+    void anAckThatRestedOnAGuessDoesNotCount() throws Exception {
+        var sure = new Fact.Ack.Entry(4, 5, 6, true);
+        var item = FactFormat.toItem(new Fact.Ack(List.of(sure, new Fact.Ack.Entry(7, 8, 9, true))), () -> LETTER);
+        item.body()[item.body().length - 1] = 3;
+
+        assertThat(FactFormat.of(item)).isEqualTo(new Fact.Ack(List.of(sure)));
     }
 
     @Test

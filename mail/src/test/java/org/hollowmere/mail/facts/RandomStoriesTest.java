@@ -17,20 +17,23 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Up to three runs read, acknowledge and sweep between each other's calls, while senders repeat keys, letters expire, writes fail and a
- * host is unheard or lies. {@code -Dfacts.first} and {@code -Dfacts.count} choose other seeds.
+ * host is unheard or lies. With answers, all connections choose among the same two labels.
+ * {@code -Dfacts.first} and {@code -Dfacts.count} choose other seeds.
  */
 @Tag("slow")
 class RandomStoriesTest {
-    @Test
-    void nothingIsLostAndWithoutALiarNothingIsRepeatedOrRenamed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingIsLostAndWithoutALiarNothingIsRepeatedOrRenamed(boolean hasAnswers) {
         long first = Long.getLong("facts.first", 1);
         var failures = new ArrayList<String>();
         for (long seed = first; seed < first + Long.getLong("facts.count", 2_000); seed++) {
-            var story = new Story(seed);
+            var story = new Story(seed, hasAnswers);
             try {
                 story.tell();
             } catch (AssertionError | StorageFailure e) {
@@ -54,20 +57,23 @@ class RandomStoriesTest {
 
         final Map<Reading, Integer> beganAt = new HashMap<>();
 
-        /** What an ack has meant, and when the first such had its reply. */
-        final Set<String> meant = new HashSet<>();
+        /** What each ack has meant that was not refused, and when the first such had its reply. */
+        final List<String> meant = new ArrayList<>();
 
         final Map<String, Integer> answeredAt = new HashMap<>();
         final Map<String, MessageName> names = new HashMap<>();
+        final Map<Reading, Set<String>> asked = new HashMap<>();
         final StringBuilder log = new StringBuilder();
+        final boolean hasAnswers;
         final boolean takesWeeks;
         final int routers;
         int clock;
 
-        Story(long seed) {
+        Story(long seed, boolean hasAnswers) {
+            this.hasAnswers = hasAnswers;
             random = new Random(new SplittableRandom(seed).nextLong());
             hosts.hasLiar = random.nextInt(3) == 0;
-            takesWeeks = random.nextInt(3) == 0;
+            takesWeeks = random.nextInt(3) == 0 && !hasAnswers; // A label is forgotten after a week.
             routers = 1 + random.nextInt(3);
         }
 
@@ -98,7 +104,7 @@ class RandomStoriesTest {
                             text);
                 }
             }
-            for (Showing it : last.shown) last.ack(it);
+            for (Showing it : last.shown) check(last.ack(it) == Acks.Result.DONE, "refused", text(it));
             last.sweeper.sweep(true);
             assertThat(new Run(hosts, NOBODY).read()).as("left").isEmpty();
             for (StoredLetter letter : letters)
@@ -114,7 +120,8 @@ class RandomStoriesTest {
             else if (what == 6 && random.nextInt(3) == 0) hosts.catchUp();
             else if (what > 6 && busy.add(run)) {
                 try {
-                    if (what < 12) read(run);
+                    if (hasAnswers && random.nextInt(4) == 0) answer(run);
+                    else if (what < 12) read(run);
                     else if (what < 15) acknowledge(run);
                     else if (what < 17) run.sweeper.sweep(random.nextBoolean());
                     else if (what == 17) reconnect(run);
@@ -139,6 +146,16 @@ class RandomStoriesTest {
         void send() {
             if (senders.isEmpty() || random.nextInt(3) == 0)
                 senders.add(new Sender(hosts, ++clock, random.nextInt(3) > 0));
+            String[] texts = drawTexts();
+            letters.add(senders.get(random.nextInt(senders.size())).write(true, texts));
+            hosts.store(letters.getLast(), random.nextInt(-1, 3));
+            log(
+                    null,
+                    "sent " + List.of(texts) + " from " + letters.getLast().stream() + ":"
+                            + letters.getLast().first());
+        }
+
+        String[] drawTexts() {
             var texts = new String[1 + random.nextInt(3)];
             for (int i = 0; i < texts.length; i++) {
                 int kind = random.nextInt(3);
@@ -146,12 +163,20 @@ class RandomStoriesTest {
                 texts[i] =
                         kind == 2 ? "m" + ++clock : keys.get(kind == 0 ? keys.size() - 1 : random.nextInt(keys.size()));
             }
-            letters.add(senders.get(random.nextInt(senders.size())).write(true, texts));
-            hosts.store(letters.getLast(), random.nextInt(-1, 3));
-            log(
-                    null,
-                    "sent " + List.of(texts) + " from " + letters.getLast().stream() + ":"
-                            + letters.getLast().first());
+            return texts;
+        }
+
+        void answer(Run run) throws StorageFailure {
+            String label = "q" + random.nextInt(2);
+            if (!run.reading.labels().open(label) || !labelsOf(run).add(label)) return;
+            String[] texts = drawTexts();
+            long stream = ++clock;
+            log(run, "is answered " + List.of(texts) + " from " + stream + " under " + label);
+            letters.add(run.storeAnswer(stream, label, texts));
+        }
+
+        Set<String> labelsOf(Run run) {
+            return asked.computeIfAbsent(run.reading, _ -> new HashSet<>());
         }
 
         Run started() {
@@ -185,6 +210,12 @@ class RandomStoriesTest {
                             "out of order",
                             text);
                 }
+                for (StoredLetter.Part earlier : it.letter().messages()) {
+                    String other = Sender.textOf(earlier);
+                    boolean isOwed =
+                            earlier.key() == null && earlier.seq() < it.part().seq() && !meant.contains(other);
+                    check(!isOwed || before.stream().map(Story::text).anyMatch(other::equals), "skipped", other);
+                }
                 before.add(it);
                 if (hosts.hasLiar || hasExpiredCopy(text)) continue;
                 int connectedAt = Objects.requireNonNull(beganAt.get(run.reading));
@@ -203,10 +234,27 @@ class RandomStoriesTest {
             List<Showing> source = sources.get(Math.max(0, sources.size() - 1 - random.nextInt(3)));
             Showing last = source.get(random.nextInt(source.size()));
             List<String> texts = upTo(last, source);
-            log(on, "acks " + last.name() + ", meaning " + texts);
-            meant.addAll(texts);
-            meant.addAll(upTo(last, on.shown));
-            assertThat(on.ack(last)).isEqualTo(Acks.Result.DONE);
+            String label = last.label().toString();
+            boolean isCarried = !StreamLabels.isRouters(label) && !source.equals(connections.get(on.reading));
+            boolean byId = hasAnswers
+                    && (random.nextInt(4) == 0 || (isCarried && labelsOf(on).contains(label)));
+            log(on, "acks " + last.name() + (byId ? "" : " as " + label) + ", meaning " + texts);
+            var means = new ArrayList<>(texts);
+            means.addAll(upTo(last, on.shown));
+            meant.addAll(means);
+            Acks.Result result = byId ? on.ackById(last) : on.ack(last);
+            if (result != Acks.Result.DONE) {
+                log(on, "is told " + result);
+                boolean isFair = result == Acks.Result.UNPROVEN
+                        ? on.view.unheard != NOBODY
+                        : asked.values().stream()
+                                        .filter(it -> it.contains(label))
+                                        .count()
+                                > 1;
+                check(isFair && !byId && !labelsOf(on).contains(label), "refused", last.name());
+                means.forEach(meant::remove);
+                return;
+            }
             int at = ++clock;
             texts.forEach(it -> answeredAt.putIfAbsent(it, at));
         }
@@ -230,7 +278,7 @@ class RandomStoriesTest {
 
         static List<String> upTo(Showing last, List<Showing> shown) {
             return shown.stream()
-                    .filter(it -> it.label().equals(last.label())
+                    .filter(it -> it.name().stream() == last.name().stream()
                             && it.name().seq() <= last.name().seq())
                     .map(Story::text)
                     .toList();

@@ -1,6 +1,7 @@
 package org.hollowmere.mail.facts;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.hollowmere.mail.facts.FakeHosts.DAY;
 import static org.hollowmere.mail.facts.FakeHosts.NOBODY;
 
@@ -9,7 +10,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is shown and erased, rule by rule. */
 class ReadingTest {
@@ -191,49 +191,40 @@ class ReadingTest {
         third.read();
         third.sweeper.sweep(true);
 
-        assertThat(run().read()).containsExactly("unread", "behind it");
+        assertThat(run().read()).containsExactly("unread", "k");
     }
 
     @Test
-    void whatFollowsSuchAnAckWaitsUnlessItIsShownUnderTheSameLabel() throws Exception {
+    void norIsTheNewerStreamDelayedOrOutOfOrder() throws Exception {
         Run third = repeatAnOldAckBesideALiar();
-        third.connect().labels().open("q");
+        assertThat(third.read()).containsExactly("unread", "k");
 
-        assertThat(third.read()).isEmpty();
-        assertThat(third.reading.lacksLetter()).isTrue();
+        third.connect().labels().open("q");
+        assertThat(third.read()).containsExactly("unread", "k");
+        hosts.now += 9 * DAY;
+        assertThat(new Run(hosts, 0).read()).containsExactly("unread", "k");
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, NOBODY})
-    void anAckOfWhatFollowsItFallsWithItEvenAfterTheOtherUseIsOld(int unheard) throws Exception {
+    void aRefusedAckWritesNothing(int unheard) throws Exception {
         var _ = repeatAnOldAckBesideALiar();
-        hosts.now += 9 * DAY;
-        var late = new Run(hosts, 0);
-        assertThat(late.read()).containsExactly("behind it");
+        var run = new Run(hosts, unheard);
+        hosts.failsWrite = () -> fail("written");
 
-        var acknowledging = new Run(hosts, unheard);
-        var _ = acknowledging.ack("q", 1);
-        acknowledging.sweeper.sweep(true);
-
-        assertThat(run().read()).containsExactly("unread", "behind it");
-        acknowledgeAll();
-        assertThat(run().read()).isEmpty();
+        assertThat(run.ack("q", 1)).isEqualTo(unheard == NOBODY ? Acks.Result.AMBIGUOUS : Acks.Result.UNPROVEN);
     }
 
     @Test
-    void aKeyedMessageThatSuchAnAckHidesDoesNotOvertakeItsStream() throws Exception {
-        hosts.hasLiar = true;
-        var one = new Run(hosts, 1);
-        one.storeAnswer(1, "q", "one", "two");
-        one.read();
-        one.ack("q", 1);
-        new Run(hosts, 0).storeAnswer(2, "q", "unread", "k");
-        var third = new Run(hosts, 0);
-        assertThat(third.ack("q", 1)).isEqualTo(Acks.Result.DONE);
+    void anAckByTheStreamsIdTakesOneCallToTwoHosts() throws Exception {
+        Run third = repeatAnOldAckBesideALiar();
+        third.read();
+        int before = third.view.calls;
 
-        assertThat(third.read()).isEmpty();
-        assertThat(third.reading.lacksLetter()).isTrue();
-        assertThat(run().read()).containsExactly("unread", "k");
+        assertThat(third.ackById(third.shown.getLast())).isEqualTo(Acks.Result.DONE);
+
+        assertThat(third.view.calls - before).isOne();
+        assertThat(new Run(hosts, 0).read()).isEmpty();
     }
 
     @Test
@@ -241,23 +232,27 @@ class ReadingTest {
         var run = new Run(hosts, 0);
         run.storeAnswer(1, "q", "first");
         run.connect();
+        assertThat(run.ack("q", 0)).isEqualTo(Acks.Result.UNPROVEN);
+        run.view.unheard = NOBODY;
         assertThat(run.ack("q", 0)).isEqualTo(Acks.Result.DONE);
 
+        run.view.unheard = 0;
         run.connect();
         run.storeAnswer(2, "q", "second");
 
         assertThat(new Run(hosts, 0).read()).containsExactly("second");
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/label-reused-during-its-ack.md", withExceptions = AssertionError.class)
-    void notEvenAtAnotherRouterInTheSameMoment() throws Exception {
-        var run = new Run(hosts, 0);
+    @ParameterizedTest
+    @ValueSource(ints = {0, NOBODY})
+    void notEvenAtAnotherRouterInTheSameMoment(int unheard) throws Exception {
+        var run = new Run(hosts, unheard);
         var other = new Run(hosts, 0);
         other.read();
         run.storeAnswer(1, "q", "first");
         run.connect();
-        var _ = run.ack("q", 0);
+        if (run.ack("q", 0) != Acks.Result.DONE)
+            assertThat(run.ack(StreamLabels.of(1), 0)).isEqualTo(Acks.Result.DONE);
 
         other.storeAnswer(2, "q", "second");
 
@@ -341,9 +336,9 @@ class ReadingTest {
         one.storeAnswer(1, "q", "read");
         one.read();
         one.ack("q", 0);
-        new Run(hosts, 0).storeAnswer(2, "q", "unread", "behind it");
+        new Run(hosts, 0).storeAnswer(2, "q", "unread", "k");
         var third = new Run(hosts, 0);
-        assertThat(third.ack("q", 0)).isEqualTo(Acks.Result.DONE);
+        assertThat(third.ack("q", 0)).isEqualTo(Acks.Result.UNPROVEN);
         return third;
     }
 

@@ -53,6 +53,10 @@ final class Run {
         return ack(message.label().toString(), message.name().seq());
     }
 
+    Acks.Result ackById(Showing message) throws StorageFailure {
+        return ack(StreamLabels.of(message.name().stream()), message.name().seq());
+    }
+
     Acks.Result ack(String label, long seq) throws StorageFailure {
         return Acks.write(ledger, List.of(Acks.Request.of(reading, label, seq)), hosts.now)
                 .results()
@@ -61,11 +65,12 @@ final class Run {
     }
 
     /** Stores an answer to a stream of this connection's, as the mailbox does. */
-    void storeAnswer(long stream, String label, String... texts) throws StorageFailure {
+    StoredLetter storeAnswer(long stream, String label, String... texts) throws StorageFailure {
         reading.labels().open(label);
         StoredLetter letter =
                 new Sender(hosts, stream, false).answering(asker, label).write(true, texts);
-        ledger.write(List.of(ledger.labelFor(letter, label)));
+        ledger.write(List.of(Fact.Label.of(letter, label, letter.sentAt())));
         hosts.store(letter, view.unheard);
+        return letter;
     }
 }
