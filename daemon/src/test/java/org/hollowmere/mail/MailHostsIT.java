@@ -110,7 +110,10 @@ class MailHostsIT {
             id = asker.streamId(take(asker, 3).getLast());
         }
         try (Client later = reopened()) {
-            Event.Message answer = take(later, 3).stream().filter(it -> it.stream().equals("q")).findAny().orElseThrow();
+            Event.Message answer = take(later, 3).stream()
+                    .filter(it -> it.stream().equals("q"))
+                    .findAny()
+                    .orElseThrow();
             assertThat(later.streamId(answer)).isEqualTo(id);
             assertThatThrownBy(() -> Client.await(later.ack("q", 0))).isInstanceOfSatisfying(Refusal.class, it -> {
                 assertThat(it.code()).isEqualTo("mailbox_unavailable");
