@@ -31,6 +31,7 @@ import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.upgrade.OldRecords;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Deadline;
@@ -104,6 +105,12 @@ final class Mail {
 
     /** On the last reader's connection, or a new one. It returns once their room is free. */
     static Map<String, Acks.Result> ack(MailStore store, Map<String, Long> acks, long time) throws StorageFailure {
+        return ack(store, acks, List.of(), time);
+    }
+
+    /** Where a label needs a host that is silent, it goes by the id with which that was shown. */
+    static Map<String, Acks.Result> ack(MailStore store, Map<String, Long> acks, List<Shown> shown, long time)
+            throws StorageFailure {
         MailStore.Pass pass = READERS.containsKey(store) ? Objects.requireNonNull(READERS.get(store)) : connect(store);
         List<MailStore.Ack> all = acks.entrySet().stream()
                 .map(it -> new MailStore.Ack(pass, it.getKey(), it.getValue()))
@@ -113,7 +120,15 @@ final class Mail {
             if (it.failure() != null) throw it.failure();
             results.put(all.get(results.size()).request().label(), it.result());
         }
-        store.sweep(true);
+        var byId = new HashMap<String, Long>();
+        for (Shown it : shown) {
+            String label = it.message().stream();
+            if (results.remove(label, Acks.Result.UNPROVEN))
+                byId.put(StreamLabels.of(it.name().stream()), acks.get(label));
+        }
+        assertThat(results).doesNotContainValue(Acks.Result.UNPROVEN);
+        if (byId.isEmpty()) store.sweep(true);
+        else results.putAll(ack(store, byId, time));
         return results;
     }
 

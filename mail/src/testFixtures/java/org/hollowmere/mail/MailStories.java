@@ -414,16 +414,16 @@ abstract class MailStories {
     }
 
     void readAndRemove(String stream, long seq) throws StorageFailure {
-        Mail.read(store);
-        Mail.ack(store, Map.of(stream, seq), start);
+        Mail.ack(store, Map.of(stream, seq), Mail.read(store), start);
         store.raiseFloor(start);
     }
 
     void removeAll(long time) throws StorageFailure {
         var acks = new HashMap<String, Long>();
-        for (Shown shown : Mail.read(store))
+        List<Shown> all = Mail.read(store);
+        for (Shown shown : all)
             acks.put(shown.message().stream(), shown.message().seq());
-        Mail.ack(store, acks, start + time);
+        Mail.ack(store, acks, all, start + time);
         store.raiseFloor(start + time);
     }
 
