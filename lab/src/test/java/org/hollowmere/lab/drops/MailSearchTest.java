@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each seed tells a {@link DrawnMailStory}, which {@link MailModel} judges. */
 @Tag("slow")
@@ -121,7 +120,6 @@ class MailSearchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/two-readers-see-two-copies.md", withExceptions = AssertionError.class)
     void twoReadersAreShownTheSameCopyOfAKeyedMessage() throws Exception {
         World.run(
                 1_600_886,
