@@ -27,8 +27,8 @@ The refusal comes after 10 s, or 2 s once the host is known to be silent, and ac
 
 - **The model** holds in 39,000 seeds. Its judge no longer excuses the repeat or the disorder, lets no stream wait, wants a message's id to stay the same, and counts a refused ack for nothing. It fails if two hosts' word is taken, and under each of its other 27 mutations.
   It did fail 12 seeds at first, by a fault of the judge's: that asked at the reply, and not at the ack, whether the connection had chosen the label.
-- **`RandomStoriesTest`** had no readers' labels at all. It now tells each seed a second time, with two labels that all connections share.
-- **The lab's search** passes the six seeds that had failed by this. Its judge excuses neither a liar's refusals nor full disks' repeats under a reused label any more, and checks ids.
+- **`RandomStoriesTest`** had no readers' labels at all. It now tells each seed a second time, with two labels that all connections share. 15,000 new seeds pass both ways, and it fails if two hosts' word is taken.
+- **The lab's search** passes the six seeds that had failed by this, and 3,000 new ones from 3100000, in runs of 500 at each 10,000. Its judge excuses neither a liar's refusals nor full disks' repeats under a reused label any more, and checks ids.
 - **On real processes,** `MailHostsIT` has an ack by label refused with a host dead, and one by id confirmed.
 - Mail's main code has gone from 15,651 lines to 15,520.
 
