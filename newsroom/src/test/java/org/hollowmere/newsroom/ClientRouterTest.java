@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
@@ -50,7 +52,7 @@ class ClientRouterTest {
     @Test
     void aRouterThatHasBuiltTunnelsHasJoinedThoughRelaysAreTooFewToBeReady() throws Exception {
         try (var relays = new LoopbackRelays(5);
-                var router = ClientRouter.start(relays.cards(0, 3, 4), NO_PEERS)) {
+                var router = ClientRouter.start(relays.cards(0, 3, 4), NO_PEERS, seenBy(relays.endpoint(3)))) {
             assertThat(router.hasJoined()).isFalse();
             assertThatThrownBy(() -> router.reach(invitation)).hasMessageContaining(NO_SAFE_WAY);
 
@@ -80,7 +82,7 @@ class ClientRouterTest {
     void aFarEndThatSawOneRouterStartDoesNotSeeTheNextCall() throws Exception {
         WitnessStore witnesses = WitnessStore.inMemory();
         try (var relays = new LoopbackRelays(8)) {
-            try (var first = ClientRouter.start(relays.cards(0, 6, 7), NO_PEERS, witnesses)) {
+            try (var first = ClientRouter.start(relays.cards(5, 6, 7), NO_PEERS, witnesses)) {
                 while (!first.hasJoined()) Futures.sleep(Duration.ofMillis(100));
             }
             try (var next = ClientRouter.start(relays.cards(0, 1, 2), NO_PEERS, witnesses);
@@ -101,7 +103,7 @@ class ClientRouterTest {
                         .isPresent(),
                 "no keyring");
         try (var relays = new LoopbackRelays(8)) {
-            try (var first = ClientRouter.start(relays.cards(0, 6, 7), NO_PEERS, WitnessStore.inKernel(name))) {
+            try (var first = ClientRouter.start(relays.cards(5, 6, 7), NO_PEERS, WitnessStore.inKernel(name))) {
                 assertThatThrownBy(() -> first.reach(invitation)).hasMessageContaining(NO_SAFE_WAY);
             }
             try (var next = ClientRouter.start(relays.cards(0, 1, 2), NO_PEERS, WitnessStore.inKernel(name))) {
@@ -116,7 +118,7 @@ class ClientRouterTest {
         var noList = new BootstrapOptions(List.of(), true, 10_000);
         try (var relays = new LoopbackRelays(8);
                 var site = new LocalSite(0, new SourcePages(noList, ""))) {
-            assertThat(tryBy(relays.cards(0, 6, 7), site)).contains(NO_SAFE_WAY);
+            assertThat(tryBy(relays.cards(5, 6, 7), site)).contains(NO_SAFE_WAY);
             assertThat(tryBy(relays.cards(0, 1, 2), site)).contains(NO_SAFE_WAY);
         }
     }
@@ -126,7 +128,7 @@ class ClientRouterTest {
     void norThatOfADeskThatIsOpenedAgain() throws Exception {
         Path folder = root.resolve("desk");
         try (var relays = new LoopbackRelays(8)) {
-            JournalistStore.create(folder, FakeNewsroom.PASSPHRASE, "Ada", invitation, relays.cards(0, 6, 7));
+            JournalistStore.create(folder, FakeNewsroom.PASSPHRASE, "Ada", invitation, relays.cards(5, 6, 7));
             for (int start = 0; start < 2; start++) {
                 try (var desk = JournalistStore.unlock(folder, FakeNewsroom.PASSPHRASE);
                         var router = desk.startRouter()) {
@@ -158,6 +160,13 @@ class ClientRouterTest {
 
             assertThat(router.isRunning()).isFalse();
         }
+    }
+
+    private static WitnessStore seenBy(Endpoint relay) {
+        WitnessStore witnesses = WitnessStore.inMemory();
+        witnesses.save(
+                relay.write(new WireWriter()).i64(System.currentTimeMillis()).toBytes());
+        return witnesses;
     }
 
     private String tryBy(BootstrapOptions routers, LocalSite site) throws Exception {

@@ -50,13 +50,19 @@ final class LoopbackRelays implements AutoCloseable {
 
     /** By position. The lowest third are guards, and the highest third far ends. */
     BootstrapOptions cards(int... ranks) {
+        List<String> chosen =
+                IntStream.of(ranks).mapToObj(rank -> card(rank).revealText()).toList();
+        return new BootstrapOptions(chosen, true, UP_KBIT);
+    }
+
+    Endpoint endpoint(int rank) {
+        return card(rank).contact().endpoint();
+    }
+
+    private RouterInfo card(int rank) {
         List<Contact> contacts = cards.stream().map(RouterInfo::contact).toList();
         List<Contact> lowestFirst = RelayRoles.unlikelyFarEnds(contacts, contacts.size(), Internet.TESTNET);
-        List<String> chosen = IntStream.of(ranks)
-                .mapToObj(rank ->
-                        cards.get(contacts.indexOf(lowestFirst.get(rank))).revealText())
-                .toList();
-        return new BootstrapOptions(chosen, true, UP_KBIT);
+        return cards.get(contacts.indexOf(lowestFirst.get(rank)));
     }
 
     @Override

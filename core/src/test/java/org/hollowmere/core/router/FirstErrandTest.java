@@ -45,14 +45,14 @@ class FirstErrandTest {
         });
     }
 
-    /** The refusal is right at first, since the host may then be using that card as a far end. */
+    /** That card is the lowest of this list, and so is dialled. The refusal is right at first, since the host may then be using that card as a far end. */
     @Test
     void aRefusalWhileRelaysAreStillStartingEndsWithinTwoMinutes() throws Refused {
         IntStream.range(0, RELAYS).filter(relay -> !HIGH_RELAYS.contains(relay)).forEach(this::start);
         Machine server = network.join(cards);
         server.becomeHiddenServer();
         App host = server.host();
-        App errand = laptop().hostUnpublished();
+        App errand = laptop(List.of(cards.get(0), cards.get(2), cards.get(3))).hostUnpublished();
         assertThat(errand.destination().lacksSafeRoute()).isTrue();
 
         HIGH_RELAYS.forEach(this::start);
@@ -87,7 +87,11 @@ class FirstErrandTest {
     }
 
     private Machine laptop() {
-        Machine laptop = network.join(cards);
+        return laptop(cards);
+    }
+
+    private Machine laptop(List<RouterInfo> list) {
+        Machine laptop = network.join(list);
         laptop.becomeClient();
         return laptop;
     }

@@ -84,7 +84,7 @@ class SecondRoleTest {
                 .doesNotContain(endpoint.endpoint);
     }
 
-    /** It begins through two subnets, and learns only from them who may be a far end. */
+    /** It must dial one of its cards, before it can learn who may be a far end. */
     @Test
     void aSourceThatHadToDialAFarEndDoesNotCall() throws Refused {
         App host = network.relays.getLast().host();
@@ -92,9 +92,7 @@ class SecondRoleTest {
                 .map(path -> machineOf(path.getLast()))
                 .distinct()
                 .toList();
-        App source = visit(
-                        List.of(farEnds.get(0), farEnds.get(1), lowestRelays().getFirst()))
-                .hostUnpublished();
+        App source = visit(farEnds.subList(0, 3)).hostUnpublished();
         long lookupsBefore = allLookups();
         source.connect(host).send(new Message(new byte[100]));
         network.run(60_000);

@@ -37,6 +37,8 @@ public final class NetDbFrame {
     public static final int SIGNED_CALL = 25;
     /** The type of a {@link #SIGNED_CALL} for the peer lists that the receiver signs. It is no frame of its own. */
     public static final int PEER_LISTS = 26;
+    /** The type of a {@link #SIGNED_CALL} that asks a contact card whether to dial it. It is no frame of its own. */
+    public static final int REFERRAL = 27;
 
     private NetDbFrame() {}
 

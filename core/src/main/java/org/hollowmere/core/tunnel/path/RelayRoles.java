@@ -1,6 +1,7 @@
 package org.hollowmere.core.tunnel.path;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -113,6 +114,17 @@ public final class RelayRoles {
         return unlikelyFarEnds(oneOfEachSubnet, fewest, internet).stream()
                 .limit(Math.max(fewest, guards))
                 .toList();
+    }
+
+    /** Whether a relay is nobody's far end among these others, even for a router whose list lacks the highest. */
+    public static boolean staysBelowMidpoint(Contact relay, List<Contact> others, Internet internet) {
+        long[] all = Stream.concat(Stream.of(relay), others.stream())
+                .mapToLong(each -> position(each.endpoint(), internet))
+                .distinct()
+                .sorted()
+                .toArray();
+        return all.length <= Onion.HOPS
+                || position(relay.endpoint(), internet) < halfwayAmong(Arrays.copyOf(all, all.length - 1));
     }
 
     /** Places the bounds among the relays that are listed now. */

@@ -15,6 +15,7 @@ import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.membership.Report;
 import org.hollowmere.core.netdb.membership.relays.KnownPeers;
+import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
 import org.hollowmere.core.netdb.membership.trust.TableJudge;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.time.ExpiringMap;
@@ -48,11 +49,12 @@ final class InitialSync {
     private final Set<Contact> voters = new LinkedHashSet<>();
 
     private final ExpiringMap<RouterId, Boolean> silent;
-    private final long startedAt;
+    private long startedAt;
 
     /** @param onSlice must pass each on to the judge */
     InitialSync(
             Environment env,
+            PeerRpc peerRpc,
             FloodfillTable table,
             KnownPeers peers,
             SyncClient client,
@@ -65,8 +67,8 @@ final class InitialSync {
         this.judge = judge;
         this.onSlice = onSlice;
         startedAt = env.now();
-        env.timers().after(0, () -> client.prefetch(SLICES));
-        next = env.timers().after(0, this::round);
+        peerRpc.whenOpen(this::start);
+        next = peerRpc.whenOpen(this::round);
         silent = new ExpiringMap<>(env.timers(), SKIP_SILENT_MILLIS, 128);
     }
 
@@ -77,6 +79,11 @@ final class InitialSync {
     /** Slightly delayed, so that simultaneous events share one round. */
     void askSoon() {
         next.noLaterThan(env.now() + MIN_INTERVAL_MILLIS / 4);
+    }
+
+    private void start() {
+        startedAt = env.now();
+        client.prefetch(SLICES);
     }
 
     private void onAnswer(Report report, Pending asked) {

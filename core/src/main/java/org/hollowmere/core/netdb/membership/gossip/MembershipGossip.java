@@ -105,7 +105,7 @@ public final class MembershipGossip {
         this.judge = judge;
         this.failureDetector = failureDetector;
         client = new SyncClient(env, peerRpc, table, localInfo, reader, this::onOutcome);
-        initialSync = new InitialSync(env, table, peers, client, judge, this::onSlice);
+        initialSync = new InitialSync(env, peerRpc, table, peers, client, judge, this::onSlice);
         quorum = new QuorumReads(env, table, peers, client, judge, localInfo.isClient());
         monitor = new TableMonitor(
                 env, table, peers, failureDetector, localInfo, peer -> sync(peer, false), this::crossCheck);

@@ -34,6 +34,7 @@ public final class ProxiedRpc extends PeerRpc {
     private final Environment env;
     private final Links links;
     private final Proxies proxies;
+    private final CardCheck cardCheck;
     private final StandInSearch search;
 
     public ProxiedRpc(Environment env, Links links, Proxies proxies, Supplier<List<Contact>> knownPeers) {
@@ -42,7 +43,13 @@ public final class ProxiedRpc extends PeerRpc {
         this.links = links;
         this.proxies = proxies;
         var sweep = new PeerSweep(env, proxies, links::heardAt, this::pingOnce);
-        search = new StandInSearch(env, proxies, sweep, knownPeers, this::pingDirectly);
+        cardCheck = new CardCheck(env.timers(), proxies, this, this::askForReferral);
+        search = new StandInSearch(env, proxies, sweep, knownPeers, this::pingDirectly, this::whenOpen);
+    }
+
+    @Override
+    public final Timer whenOpen(Runnable action) {
+        return cardCheck.whenOver(action);
     }
 
     /** Adds peers from a backup to those that may stand in. */
@@ -76,13 +83,15 @@ public final class ProxiedRpc extends PeerRpc {
 
     @Override
     public void call(Contact to, int type, byte[] question, Caller caller) {
-        if (proxies.mayDial(to)) super.call(to, type, question, noting(to, caller));
+        if (!cardCheck.isOver()) whenOpen(() -> call(to, type, question, caller));
+        else if (proxies.mayDial(to)) super.call(to, type, question, noting(to, caller));
         else new Forwarding(to, type, question, caller, links::dial).tryAnother();
     }
 
     @Override
     public void callAfresh(Contact to, int type, byte[] question, Caller caller) {
-        if (proxies.mayDial(to)) super.callAfresh(to, type, question, noting(to, caller));
+        if (!cardCheck.isOver()) whenOpen(() -> callAfresh(to, type, question, caller));
+        else if (proxies.mayDial(to)) super.callAfresh(to, type, question, noting(to, caller));
         else new Forwarding(to, type, question, caller, links::dialApart).tryAnother();
     }
 
@@ -95,6 +104,10 @@ public final class ProxiedRpc extends PeerRpc {
     @Override
     public boolean couldCallSince(long time) {
         return links.hasLineHeldSince(time) && proxies.isAnyAnswering();
+    }
+
+    private void askForReferral(Contact card, Caller caller) {
+        new Forwarding(card, NetDbFrame.REFERRAL, new byte[0], caller, links::dial).tryAnother();
     }
 
     private Caller noting(Contact proxy, Caller caller) {

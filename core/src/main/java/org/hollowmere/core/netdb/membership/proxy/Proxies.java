@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.membership.proxy;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,6 +32,9 @@ public final class Proxies {
     /** One more than are wanted, since one may be dead. */
     private static final int CARDS_OF_A_VISIT = WANTED + 1;
 
+    /** The lowest third of a list with so many subnets seldom has a far end, however large the network is. */
+    private static final int CARDS_THAT_SHOW_ROLES = 12;
+
     /** Beyond these numbers the oldest is forgotten. */
     private static final int MAX_STAND_INS = 8;
 
@@ -60,6 +64,8 @@ public final class Proxies {
     private final Internet internet;
     private final Paths paths;
     private final Set<Contact> cards;
+    /** Those that were drawn, but are not dialled before the {@link CardCheck}. */
+    private final List<Contact> unchecked = new ArrayList<>();
     /** Those that it has saved, and its cards. */
     private final Set<Contact> otherPeers;
     /** Whether each answered when it was last asked. */
@@ -106,6 +112,32 @@ public final class Proxies {
         exposedTo.retainAll(cards);
         // The spare of a short list may well be one, so it is dialled only if it has to stand in.
         cards.retainAll(RelayRoles.unlikelyFarEnds(oneOfEach, WANTED, internet));
+        if (!paths.isErrand() || !usesCards || oneOfEach.size() >= CARDS_THAT_SHOW_ROLES) return;
+        RelayRoles.unlikelyFarEnds(List.copyOf(cards), cards.size(), internet).stream()
+                .skip(1)
+                .forEach(unchecked::add);
+        unchecked.forEach(cards::remove);
+    }
+
+    List<Contact> uncheckedCards() {
+        return List.copyOf(unchecked);
+    }
+
+    /** Takes the card into use, or else the first of its substitutes that is in a subnet of its own. */
+    void onChecked(Contact card, Referral referral) {
+        if (!unchecked.remove(card)) return;
+        Set<Long> taken =
+                Stream.concat(all(), unchecked.stream()).map(this::subnet).collect(Collectors.toSet());
+        Contact proxy = referral.substitutes().stream()
+                .filter(relay -> internet.mayDial(relay.endpoint()) && !taken.contains(subnet(relay)))
+                .findFirst()
+                .orElse(card);
+        if (!proxy.equals(card)) {
+            exposedTo.remove(card);
+            otherPeers.remove(card);
+        }
+        cards.add(proxy);
+        onExposedTo(proxy);
     }
 
     /** For a device that sleeps, since a card that stayed in use would see each of its calls. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -63,7 +64,8 @@ final class StandInSearch {
             Proxies proxies,
             PeerSweep sweep,
             Supplier<List<Contact>> knownPeers,
-            Consumer<Contact> ping) {
+            Consumer<Contact> ping,
+            Function<Runnable, Timer> whenOpen) {
         this.env = env;
         this.proxies = proxies;
         this.sweep = sweep;
@@ -71,7 +73,7 @@ final class StandInSearch {
         this.ping = ping;
         shortSince = env.now();
         trial = env.timers().timer(this::trial);
-        round = env.timers().after(0, this::round);
+        round = whenOpen.apply(this::round);
     }
 
     /** A backup has named more peers. */

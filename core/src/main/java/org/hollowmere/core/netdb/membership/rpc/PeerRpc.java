@@ -55,6 +55,11 @@ public class PeerRpc {
         this.links = links;
     }
 
+    /** A timer that is due once calls are no longer held back. Only those of a source's start ever are. */
+    public Timer whenOpen(Runnable action) {
+        return env.timers().after(0, action);
+    }
+
     public void call(Contact to, int type, byte[] question, Caller caller) {
         call(type == NetDbFrame.PING ? links.dialPrompted(to) : links.dial(to), type, question, caller);
     }

@@ -89,7 +89,7 @@ public final class TimeSampler {
         this.onSynchronised = onSynchronised;
         this.silent = new ExpiringMap<>(env.timers(), 4_000, 256);
         this.guardsWords = new TokenBucket(env.timers(), 1000.0 / REFRESH_MILLIS, 2);
-        this.next = env.timers().after(0, this::round);
+        this.next = peerRpc.whenOpen(this::round);
         this.nextCheck = env.timers().timer(this::checkNow);
         this.followUp = env.timers().timer(this::followUp);
     }
