@@ -133,7 +133,9 @@ public final class Scratch implements Rows {
                 opened,
                 opened.prepareStatement("INSERT OR IGNORE INTO rows VALUES (?, ?)"),
                 opened.prepareStatement("DELETE FROM rows WHERE fields = ?"),
-                opened.prepareStatement("SELECT * FROM rows WHERE fields >= ? AND fields < ? ORDER BY fields LIMIT ?"));
+                // With a bare parameter as its limit, SQLite would compile it anew for each use.
+                opened.prepareStatement(
+                        "SELECT * FROM rows WHERE fields >= ? AND fields < ? ORDER BY fields LIMIT +?"));
         for (Row row : few.between(new long[0], new long[] {Long.MAX_VALUE}, MAX_ON_HEAP))
             add(row.fields(), row.stamp());
         few = new Rows.InMemory();

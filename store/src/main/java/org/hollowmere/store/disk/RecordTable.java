@@ -34,6 +34,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The records of one disk, in SQLite. Nothing is erased or vouched for on the word of an index or a row that has not just
  * been checked. Whatever is wrong is thrown as {@link Database.Damaged}. For one thread at a time.
+ *
+ * <p>Limits are written {@code +?}, since SQLite compiles a query anew each time that a bare parameter is bound there.
  */
 final class RecordTable implements Holdings, Closeable {
     /** Mailboxes' files had 1 and 2, and the programs that wrote those leave a later one alone. */
@@ -278,7 +280,7 @@ final class RecordTable implements Holdings, Closeable {
 
     /** A few, with their counts of chunks checked too. */
     List<Row> rowsAfter(long after) throws IOException {
-        List<Row> rows = rows("position > ? ORDER BY position LIMIT ?", after, ROWS_AT_ONCE);
+        List<Row> rows = rows("position > ? ORDER BY position LIMIT +?", after, ROWS_AT_ONCE);
         for (Row row : rows) {
             var _ = progress(row);
         }
@@ -310,7 +312,7 @@ final class RecordTable implements Holdings, Closeable {
     /** The ids in a box, in order, without its floors. */
     List<RecordId> idsIn(Tag box, byte[] after, byte[] upTo, int limit) throws IOException {
         return database.query(
-                "SELECT id FROM records INDEXED BY by_box_and_id WHERE box = ? AND id > ? AND id <= ? AND floor IS NULL ORDER BY id LIMIT ?",
+                "SELECT id FROM records INDEXED BY by_box_and_id WHERE box = ? AND id > ? AND id <= ? AND floor IS NULL ORDER BY id LIMIT +?",
                 row -> Row.id(row, 1),
                 box,
                 after,
@@ -322,7 +324,7 @@ final class RecordTable implements Holdings, Closeable {
     List<RecordId> bulk(byte[] after, boolean unfinished, int limit) throws IOException {
         return database.query("""
                 SELECT r.id FROM records r INDEXED BY bulk LEFT JOIN chunks c ON c.id = r.id
-                WHERE all_chunks > 0 AND r.id > ? AND (NOT ? OR coalesce(c.count, 0) < all_chunks) ORDER BY r.id LIMIT ?""", row -> Row.id(row, 1), after, unfinished, limit);
+                WHERE all_chunks > 0 AND r.id > ? AND (NOT ? OR coalesce(c.count, 0) < all_chunks) ORDER BY r.id LIMIT +?""", row -> Row.id(row, 1), after, unfinished, limit);
     }
 
     List<Keyed> range(Range.Key after, Range.Key upTo, int limit) throws IOException {
@@ -336,7 +338,7 @@ final class RecordTable implements Holdings, Closeable {
     private List<Keyed> range(Range.Key after, Range.Key upTo, String condition, int limit) throws IOException {
         return database.query(
                 "SELECT expires, id, version FROM records INDEXED BY by_expiry WHERE " + condition
-                        + " AND (expires, id) > (?, ?) AND (expires, id) <= (?, ?) ORDER BY expires, id LIMIT ?",
+                        + " AND (expires, id) > (?, ?) AND (expires, id) <= (?, ?) ORDER BY expires, id LIMIT +?",
                 row -> new Keyed(
                         new Range.Key(row.getInt(1), Row.blob(row, 2)),
                         new Listed(0, Row.id(row, 2), row.getLong(3), new byte[0])),
@@ -435,7 +437,7 @@ final class RecordTable implements Holdings, Closeable {
                         : "INDEXED BY by_box WHERE box IN (" + placeholders(selection.boxes()) + ") AND " + kinds;
         return database.query(
                 "SELECT position, id, version FROM records " + from + " NOT " + hidden.condition()
-                        + " AND position > ? ORDER BY position LIMIT ?",
+                        + " AND position > ? ORDER BY position LIMIT +?",
                 row -> new Listed(row.getLong(1), Row.id(row, 2), row.getLong(3), new byte[0]),
                 values.toArray());
     }

@@ -103,6 +103,7 @@ public final class Database implements Closeable {
     private @Nullable IOException abortedBy;
 
     private boolean erasureFailed;
+    private boolean hasOverwrittenJournal;
     private boolean refusesChanges;
 
     /** An opening leaves the journal as long as it is, until it is known whether that is to be kept. */
@@ -452,21 +453,28 @@ public final class Database implements Closeable {
         }
     }
 
-    /** Blocks that are kept are mostly zeros already. */
+    /**
+     * Blocks that are kept are mostly zeros already. SQLite writes from the start, and numbers each page, so once all of the journal has
+     * been overwritten, nothing follows a block of zeros.
+     */
     private void overwriteJournal() throws IOException {
         if (Files.notExists(journal)) return;
+        boolean wasOverwritten = hasOverwrittenJournal;
+        hasOverwrittenJournal = false;
         withJournal(channel -> {
             long size = channel.size();
             var block = ByteBuffer.allocate(ZEROS);
             var zeros = ByteBuffer.allocate(ZEROS);
             for (long at = 0; at < size; at += block.limit()) {
                 if (channel.read(block.clear(), at) <= 0) throw new IOException("the journal has shrunk");
-                if (block.flip().equals(zeros.clear().limit(block.limit()))) continue;
-                while (zeros.hasRemaining()) channel.write(zeros, at + zeros.position());
+                boolean isClean = block.flip().equals(zeros.clear().limit(block.limit()));
+                if (isClean && wasOverwritten) break;
+                while (!isClean && zeros.hasRemaining()) channel.write(zeros, at + zeros.position());
             }
             if (size > 0) Platform.current().disk().force(channel, journal);
             channel.truncate(keptJournalBytes);
         });
+        hasOverwrittenJournal = true;
     }
 
     private void withJournal(JournalChange change) throws IOException {
