@@ -284,6 +284,25 @@ class HostedStorageTest {
         });
     }
 
+    /** A reader would give up such a letter's pick, and show a resend under another name. */
+    @Test
+    void aLetterThatAHostHasButHasNotGivenYetIsNotCalledMissing() throws Exception {
+        World.run(Seeds.of(5), world -> {
+            var run = new Run(world);
+            SimMachine behind = world.hosts.getLast().machine;
+            Runnable rejoin = world.cut(behind, _ -> true);
+            var letters = new ArrayList<Position>();
+            for (int i = 0; i < 4; i++) letters.add(run.store(600_000));
+            world.hosts.getFirst().machine.kill();
+            var _ = world.cut(behind, it -> it == world.hosts.get(1).machine);
+            rejoin.run();
+
+            assertThat(new Run(world).mail.find(letters))
+                    .containsKey(letters.getFirst())
+                    .allSatisfy((_, finding) -> assertThat(finding).isInstanceOf(Finding.Stored.class));
+        });
+    }
+
     @Test
     void aFeedThatLagsGetsEachOfTheRunsOwnParcelsOnce() throws Exception {
         World.run(Seeds.of(6), world -> {

@@ -119,9 +119,12 @@ final class HostedLetters {
         Map<Position, Missing> gone = expired.isEmpty() ? Map.of() : goneAmong(expired, check(expired, false));
         for (Position at : expired) findings.put(at, gone.get(at) == Missing.ERASED ? Missing.ERASED : Missing.EXPIRED);
         ask(open, false, findings);
-        open.removeIf(it ->
-                findings.get(it) != Missing.UNHEARD || (it.isInDrop() && now - 1000 * it.began() <= SETTLED_MILLIS));
+        Position first = letters.getFirst();
+        open.removeIf(it -> findings.containsKey(it)
+                ? findings.get(it) != Missing.UNHEARD || (it.isInDrop() && now - 1000 * it.began() <= SETTLED_MILLIS)
+                : !it.equals(first));
         ask(open, true, findings);
+        if (!findings.containsKey(first)) throw StorageFailure.congested(); // A host has it, and has not given it.
         return findings;
     }
 
@@ -209,8 +212,7 @@ final class HostedLetters {
                 findings.put(at, open(entry).<Finding>map(Finding.Stored::new).orElse(Missing.NEVER_STORED));
             else if (mayBeLost && (isSure || (ofAll && isAbsent && !at.isInDrop()))) findings.put(at, Missing.LOST);
             else if (isSure) findings.put(at, Missing.NEVER_STORED);
-            else if (receipts.whole(i).standings().size() < 2) findings.put(at, Missing.UNHEARD);
-            else if (i == 0 && !ofAll) throw StorageFailure.congested(); // Two hosts have it, and neither has given it.
+            else if (lacking.standings().size() > 1) findings.put(at, Missing.UNHEARD);
             else findings.remove(at);
         }
     }

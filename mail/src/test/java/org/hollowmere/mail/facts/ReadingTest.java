@@ -304,6 +304,23 @@ class ReadingTest {
     }
 
     @Test
+    void anAckOfAnAnswerAtAnotherRouterDoesNotMakeItsAskerRenameWhatFollows() throws Exception {
+        var asker = new Run(hosts, 0);
+        var other = new Run(hosts, 0);
+        asker.reading.labels().open("q");
+        var answers = new Sender(hosts, 3, false).answering(asker.asker, "q");
+        answers.send("first");
+        other.read();
+        other.ack("q", 0);
+        answers.send("k");
+        assertThat(other.read()).containsExactly("k");
+        again.send("k");
+
+        assertThat(asker.read()).containsOnlyOnce("k");
+        assertThat(asker.shown.getLast().name()).isEqualTo(other.shown.getLast().name());
+    }
+
+    @Test
     void theFloorPassesNoStoredLetterAndNeedsAllHosts() throws Exception {
         StoredLetter unread = new Sender(hosts, 1, false).send("unread");
         hosts.now += 9 * DAY;
