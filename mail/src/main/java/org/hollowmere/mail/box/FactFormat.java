@@ -1,5 +1,6 @@
 package org.hollowmere.mail.box;
 
+import org.hollowmere.mail.facts.StorageFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -81,7 +82,11 @@ public final class FactFormat {
     }
 
     /** Of a record in one of the {@link #SECTIONS}. */
-    public static Fact of(Item item) throws Malformed {
+    public static Fact of(Item item) throws StorageFailure {
+        return StorageFailure.unlessMalformed(() -> parse(item));
+    }
+
+    static Fact parse(Item item) throws Malformed {
         var in = new WireReader(item.body());
         Encoding.version(in, VERSION, VERSION);
         return switch (item.name().section()) {

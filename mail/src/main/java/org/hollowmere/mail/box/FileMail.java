@@ -127,7 +127,7 @@ public final class FileMail implements MailStorage {
             if (floor.isPresent()) sink.take(new Fact.Floor(floor.get().version()));
             for (Section section : FactFormat.SECTIONS) {
                 file.forEachPage(section, items -> {
-                    for (Item item : items) sink.take(factOf(item));
+                    for (Item item : items) sink.take(FactFormat.of(item));
                 });
             }
             hasListed = true;
@@ -176,7 +176,7 @@ public final class FileMail implements MailStorage {
         for (var it : messages.entrySet()) {
             Item whole = file.get(new Name(Section.PARCELS, it.getKey())).orElse(null);
             if (whole == null) continue;
-            Item left = parcelOf(whole).withoutDataOf(it.getValue()).toItem();
+            Item left = Parcel.of(whole).withoutDataOf(it.getValue()).toItem();
             if (left.body().length < whole.body().length) changed.add(left);
         }
         file.write(changed);
@@ -227,7 +227,7 @@ public final class FileMail implements MailStorage {
     }
 
     private static long neededUntil(Item item) throws StorageFailure {
-        return switch (factOf(item)) {
+        return switch (FactFormat.of(item)) {
             case Fact.Done done -> done.keys().stream().mapToLong(Key::until).reduce(0, Math::max);
             case Fact.Label label -> label.at() + LABEL_MILLIS;
             default -> 1000 * item.name().position().began();
@@ -243,24 +243,10 @@ public final class FileMail implements MailStorage {
                 .toList();
     }
 
-    private static Fact factOf(Item item) throws StorageFailure {
-        try {
-            return FactFormat.of(item);
-        } catch (Malformed e) {
-            throw StorageFailure.unreadable(e);
-        }
-    }
 
-    private static Parcel parcelOf(Item item) throws StorageFailure {
-        try {
-            return Parcel.of(item);
-        } catch (Malformed e) {
-            throw StorageFailure.unreadable(e);
-        }
-    }
 
     private static StoredLetter letterOf(Item item) throws StorageFailure {
-        return parcelOf(item).toLetter(false);
+        return Parcel.of(item).toLetter(false);
     }
 
     /** Earlier runs' parcels, and then this one's. That is their order, unless the clock went back while the file was being checked. */

@@ -1,5 +1,6 @@
 package org.hollowmere.mail.box;
 
+import org.hollowmere.core.wire.WireWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -33,7 +34,8 @@ public final class Import implements Closeable {
     private final LocalStore store;
     private final OwnRecords positions = new OwnRecords();
     private final List<Entry> unwritten = new ArrayList<>();
-    private final List<MessageKey> keys = new ArrayList<>();
+    private WireWriter keys = new WireWriter();
+    private long keyCount;
     private @Nullable Parcel parcel;
     private long unwrittenBytes;
 
@@ -58,9 +60,9 @@ public final class Import implements Closeable {
         parcel.letters().add(new Parcel.Letter(message.seq(), new byte[0], message.data()));
     }
 
-    public void add(MessageKey key) throws IOException {
-        keys.add(key);
-        if (keys.size() == KEYS_PER_RECORD) endKeys();
+    public void addKey(byte[] digest, long storedAt) throws IOException {
+        keys.bytes(digest).i64(storedAt);
+        if (++keyCount == KEYS_PER_RECORD) endKeys();
     }
 
     /** The old file must be closed, and have no journal or log. */
@@ -88,9 +90,9 @@ public final class Import implements Closeable {
     }
 
     private void endKeys() throws IOException {
-        if (!keys.isEmpty())
-            add(new Item(new Name(Section.KEYS, positions.next(0, EPOCH)), 0, MessageKey.toBytes(keys)));
-        keys.clear();
+        if (keyCount > 0) add(new Item(new Name(Section.KEYS, positions.next(0, EPOCH)), 0, keys.toBytes()));
+        keys = new WireWriter();
+        keyCount = 0;
     }
 
     private void add(Item item) throws IOException {

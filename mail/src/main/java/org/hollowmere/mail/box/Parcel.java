@@ -1,5 +1,6 @@
 package org.hollowmere.mail.box;
 
+import org.hollowmere.mail.facts.StorageFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,7 +158,11 @@ public record Parcel(
                         .sum();
     }
 
-    public static Parcel of(Item item) throws Malformed {
+    public static Parcel of(Item item) throws StorageFailure {
+        return StorageFailure.unlessMalformed(() -> parse(item));
+    }
+
+    static Parcel parse(Item item) throws Malformed {
         var in = new WireReader(item.body());
         int parts =
                 Encoding.version(in, VERSION, VERSION + HAS_ATTEMPT + HAS_ASKER + HAS_PREVIOUS + HAS_HEADER) - VERSION;

@@ -21,19 +21,22 @@ public final class StorageFailure extends Exception {
         DAMAGED
     }
 
-    private final Kind kind;
-    private final Problem problem;
-    private final boolean wroteNothing;
-
-    public StorageFailure(Kind kind, String what, String hint) {
-        this(kind, new Problem(what, hint), false);
+    @FunctionalInterface
+    public interface Parser<T> {
+        T parse() throws Malformed;
     }
 
-    private StorageFailure(Kind kind, Problem problem, boolean wroteNothing) {
+    private final Kind kind;
+    private final Problem problem;
+
+    public StorageFailure(Kind kind, String what, String hint) {
+        this(kind, new Problem(what, hint));
+    }
+
+    private StorageFailure(Kind kind, Problem problem) {
         super(problem.getMessage(), null, false, false);
         this.kind = kind;
         this.problem = problem;
-        this.wroteNothing = wroteNothing;
     }
 
     public static StorageFailure late() {
@@ -65,14 +68,19 @@ public final class StorageFailure extends Exception {
                 "It has been left as it is. If a later version of Hollowmere wrote it, run that version.");
     }
 
+    /** For a record of the mailbox's own, which is damaged if it is malformed. */
+    public static <T> T unlessMalformed(Parser<T> parser) throws StorageFailure {
+        try {
+            return parser.parse();
+        } catch (Malformed e) {
+            throw unreadable(e);
+        }
+    }
+
     public static boolean is(Exception failure, Kind kind) {
         return failure instanceof StorageFailure it && it.kind == kind;
     }
 
-    /** The same, of a change that is known to have had no effect. */
-    public StorageFailure withNothingWritten() {
-        return new StorageFailure(kind, problem, true);
-    }
 
     /** Whether the storage has answered, and will not take it. */
     public boolean isRefusal() {
@@ -87,7 +95,4 @@ public final class StorageFailure extends Exception {
         return problem;
     }
 
-    public boolean wroteNothing() {
-        return wroteNothing;
-    }
 }

@@ -12,9 +12,6 @@ public final class StreamLabels {
     private static final String PREFIX = "in-";
     private static final Pattern FORM = Pattern.compile(PREFIX + "[0-9a-f]{16}");
 
-    /** The same for SQLite. */
-    public static final String GLOB = PREFIX + "[0-9a-f]".repeat(16);
-
     private StreamLabels() {}
 
     public static String next() {

@@ -1,5 +1,6 @@
 package org.hollowmere.mail.hosts;
 
+import org.hollowmere.mail.facts.Acks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A drop, for one run of its owner's mailbox. Any thread may use it. */
 public final class HostedDrop implements Drop {
-    /** By which two routers' clocks may differ. */
-    static final long CLOCK_MILLIS = 2 * NetworkTime.MAX_ERROR_MILLIS;
-
     private static final long REFUSED = -1;
 
     private final HostCalls hosts;
@@ -195,7 +193,7 @@ public final class HostedDrop implements Drop {
                 .max()
                 .orElse(now);
         if (highest > now) {
-            var _ = register(isOpen, Math.min(highest, now + 10 * CLOCK_MILLIS) + 1);
+            var _ = register(isOpen, Math.min(highest, now + 10 * Acks.CLOCK_MILLIS) + 1);
         }
     }
 

@@ -245,13 +245,11 @@ final class HostedFacts {
                     sink.take(new Fact.Floor(entry.version() + ACKS_BEHIND_SECONDS));
                 known.add(entry.id(), entry.version());
             }
-        } catch (Malformed e) {
-            throw StorageFailure.unreadable(e);
         }
         return true;
     }
 
-    private void take(Item item, FactStore.Sink sink) throws StorageFailure, Malformed {
+    private void take(Item item, FactStore.Sink sink) throws StorageFailure {
         Position at = item.name().position();
         if (item.name().section() == Section.MARKS) {
             if (item.name().equals(Marks.RESTORED)) restoredAt.accumulateAndGet(item.version(), Math::max);

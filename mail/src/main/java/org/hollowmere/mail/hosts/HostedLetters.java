@@ -1,5 +1,6 @@
 package org.hollowmere.mail.hosts;
 
+import org.hollowmere.mail.facts.Acks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -79,11 +80,7 @@ final class HostedLetters {
     /** Empty for what is no letter to this drop's owner. */
     Optional<StoredLetter> open(Entry letter) throws StorageFailure {
         if (positionOf(letter).isInDrop()) return drop.read(letter);
-        try {
-            return Optional.of(Parcel.of(records.open(letter)).toLetter(true));
-        } catch (Malformed e) {
-            throw StorageFailure.unreadable(e);
-        }
+        return Optional.of(Parcel.of(records.open(letter)).toLetter(true));
     }
 
     /** Offers letters that only one host has shown to the others, who may have no room. Returns those that are gone instead. */
@@ -199,7 +196,7 @@ final class HostedLetters {
             if (entry != null && receipts.whole(i).standings().size() < 2) lone.add(entry);
         }
         gone.putAll(writeBack(lone));
-        long lastBreak = receipts.answered().lastBreak().orElse(0) + HostedDrop.CLOCK_MILLIS;
+        long lastBreak = receipts.answered().lastBreak().orElse(0) + Acks.CLOCK_MILLIS;
         for (int i = 0; i < letters.size(); i++) {
             Position at = letters.get(i);
             Entry entry = given.get(at);

@@ -1,5 +1,6 @@
 package org.hollowmere.mail.hosts;
 
+import org.hollowmere.mail.facts.Acks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -56,11 +57,6 @@ public final class HostedRecords implements Records {
         put(names.stream().map(it -> sealer.unsealed(RecordType.TOMBSTONE, it)).toList());
     }
 
-    /** Erases the records of these sections that began before that second, and then their tombstones. */
-    public void raiseFloors(List<Section> sections, long began) throws StorageFailure {
-        for (RecordType type : List.of(RecordType.FLOOR, RecordType.FLOOR_OF_TOMBSTONES))
-            put(sections.stream().map(it -> floor(type, it, began)).toList());
-    }
 
     Entry floor(RecordType type, Section section, long began) {
         return sealer.unsealed(type, new Name(section, new Position(Math.max(0, began), 0, 0)));
@@ -74,7 +70,7 @@ public final class HostedRecords implements Records {
             Index index = hosts.peekAtNames(box, from);
             if (index.versions().isEmpty()) return newest;
             long named = MailFormat.positionOf(index.versions().lastKey()).began();
-            if (named <= newest || 1000 * named > past + HostedDrop.CLOCK_MILLIS) {
+            if (named <= newest || 1000 * named > past + Acks.CLOCK_MILLIS) {
                 // A host can invent names, so it must show a parcel that no clock's error explains.
                 List<Found> shown = hosts.peek(box, HostCalls.NO_CREDENTIAL, Optional.of(from))
                         .found();
@@ -141,11 +137,7 @@ public final class HostedRecords implements Records {
     }
 
     Item open(Entry entry) throws StorageFailure {
-        try {
-            return sealer.open(MailFormat.sectionOf(entry), entry);
-        } catch (Malformed e) {
-            throw StorageFailure.unreadable(e);
-        }
+        return StorageFailure.unlessMalformed(() -> sealer.open(MailFormat.sectionOf(entry), entry));
     }
 
     /** Each fits a request, with room for a ballot. */

@@ -160,7 +160,7 @@ public final class Move {
         file.forEachPage(Section.PARCELS, items -> {
             var records = new ArrayList<Item>();
             for (Item item : items) {
-                Parcel whole = parsed(() -> Parcel.of(item));
+                Parcel whole = Parcel.of(item);
                 StoredLetter letter = whole.toLetter(false);
                 List<Fact> derived = ledger.meet(letter);
                 Parcel parcel = known.without(whole).orElse(null);
@@ -182,7 +182,7 @@ public final class Move {
             file.forEachPage(section, items -> {
                 var records = new ArrayList<Item>();
                 for (Item item : items)
-                    records.add(FactFormat.toItem(about(move, parsed(() -> FactFormat.of(item))), next));
+                    records.add(FactFormat.toItem(about(move, FactFormat.of(item)), next));
                 hosts.write(records);
             });
         }
@@ -201,7 +201,7 @@ public final class Move {
             var twins = new ArrayList<Name>();
             for (Item item : items) {
                 if (item.name().position().isMoved() || !HostedLetters.isLetter(item.version())) continue;
-                if (known.isMoving(parsed(() -> Parcel.of(item)))) twins.add(item.name());
+                if (known.isMoving(Parcel.of(item))) twins.add(item.name());
             }
             hosts.erase(twins);
         });
@@ -260,16 +260,5 @@ public final class Move {
         tries.put(move, stage);
     }
 
-    @FunctionalInterface
-    private interface Parser<T> {
-        T parse() throws Malformed;
-    }
 
-    private static <T> T parsed(Parser<T> parser) throws StorageFailure {
-        try {
-            return parser.parse();
-        } catch (Malformed e) {
-            throw StorageFailure.unreadable(e);
-        }
-    }
 }

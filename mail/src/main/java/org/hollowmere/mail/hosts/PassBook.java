@@ -50,11 +50,8 @@ final class PassBook {
         Optional<RecordId> after = Optional.empty();
         do {
             Slice slice = after.isEmpty() ? hosts.peek(box, credential, after) : hosts.scan(box, credential, after);
-            try {
-                for (Found found : slice.found()) add(secrets.openPass(found.entry()), MAX_PASSES);
-            } catch (Malformed e) {
-                throw StorageFailure.unreadable(e);
-            }
+            for (Found found : slice.found())
+                add(StorageFailure.unlessMalformed(() -> secrets.openPass(found.entry())), MAX_PASSES);
             after = slice.next();
         } while (after.isPresent());
         return true;

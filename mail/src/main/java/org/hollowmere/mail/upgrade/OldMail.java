@@ -130,7 +130,7 @@ public final class OldMail {
                     throw giveUp("a key's checksum is wrong", "DELETE FROM keys");
                 if (time > storedAt.header || unconfirmedKeys.stream().anyMatch(key -> Arrays.equals(key, entry)))
                     continue;
-                draft.add(new MessageKey(Arrays.copyOf(entry, MessageKey.DIGEST_BYTES), time));
+                draft.addKey(Arrays.copyOf(entry, MessageKey.DIGEST_BYTES), time);
             }
         }
         Stamp stamp = stamp(storedAt.isTorn);

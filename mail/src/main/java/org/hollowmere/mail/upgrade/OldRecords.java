@@ -70,7 +70,7 @@ public final class OldRecords implements AutoCloseable {
             if (old.isEmpty()) return;
             if (old.mayShareLabels()) SharedLabels.separate(file, false);
             file.forEachPage(Section.PARCELS, items -> {
-                for (Item item : items) old.meet(SharedLabels.open(item).toLetter(false));
+                for (Item item : items) old.meet(Parcel.of(item).toLetter(false));
             });
             try {
                 old.writeTo(file::write, Long.MIN_VALUE);
@@ -86,11 +86,7 @@ public final class OldRecords implements AutoCloseable {
     }
 
     private static void giveFacts(List<Item> items, FactStore.Sink sink) throws StorageFailure {
-        try {
-            for (Item item : items) sink.take(FactFormat.of(item));
-        } catch (Malformed e) {
-            throw StorageFailure.unreadable(e);
-        }
+        for (Item item : items) sink.take(FactFormat.of(item));
     }
 
     static long hashOf(String name) {

@@ -36,7 +36,7 @@ public final class SharedLabels {
             var changed = new ArrayList<Item>();
             for (Item item : items) {
                 if (item.version() != 0 && item.version() != VERSION) continue; // It is void.
-                Parcel parcel = open(item);
+                Parcel parcel = Parcel.of(item);
                 Asker asker = parcel.asker();
                 if (!parcel.hasReadersLabel() || !(asker.equals(Asker.UNKNOWN) || asker.since() == NO_TIME)) continue;
                 StoredLetter letter = parcel.askedBy(Asker.UNKNOWN).toLetter(isRemote);
@@ -51,13 +51,6 @@ public final class SharedLabels {
         });
     }
 
-    static Parcel open(Item item) throws StorageFailure {
-        try {
-            return Parcel.of(item);
-        } catch (Malformed e) {
-            throw StorageFailure.unreadable(e);
-        }
-    }
 
     private static Asker askerFrom(Parcel first) {
         return new Asker(Bytes.i64(Suite.hash("mail asker", first.position().toBytes()), 0), NO_TIME);

@@ -9,17 +9,14 @@ import org.hollowmere.fuzz.Target;
 public final class MailFileTarget implements Target {
     @Override
     public void run(Input in) throws Malformed {
-        switch (in.below(3)) {
+        switch (in.below(2)) {
             case 0 ->
                 RoundTrip.check(in, it -> LocalRecords.verify(it.rest()), (entry, out) -> out.bytes(entry.bytes()));
-            case 1 ->
+            default ->
                 RoundTrip.check(
                         in,
                         it -> Stamp.of(new Storage.Item(Stamp.NAME, 0, it.rest())),
                         (stamp, out) -> out.bytes(stamp.toItem().body()));
-            default ->
-                RoundTrip.check(
-                        in, it -> MessageKey.parse(it.rest()), (keys, out) -> out.bytes(MessageKey.toBytes(keys)));
         }
     }
 }

@@ -26,13 +26,13 @@ public final class MailRecordTarget implements Target {
             case 0 -> {
                 Section section = FactFormat.SECTIONS.get(body.length == 0 ? 0 : Math.floorMod(body[0], 5));
                 byte[] rest = Arrays.copyOfRange(body, Math.min(1, body.length), body.length);
-                Fact fact = FactFormat.of(new Item(new Name(section, Position.START), 0, rest));
+                Fact fact = FactFormat.parse(new Item(new Name(section, Position.START), 0, rest));
                 byte[] written = FactFormat.toItem(fact, () -> Position.START).body();
                 yield new WireWriter().u8(body[0] & 0xff).bytes(written).toBytes();
             }
             default -> {
-                var _ = Parcel.of(item).toLetter(true);
-                yield Parcel.of(item).toItem().body();
+                var _ = Parcel.parse(item).toLetter(true);
+                yield Parcel.parse(item).toItem().body();
             }
         };
     }
