@@ -1,13 +1,17 @@
 package org.hollowmere.mail;
 
+import java.util.concurrent.FutureTask;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.hollowmere.mail.box.MailStore.Verdict.DISK_FULL;
 import static org.hollowmere.mail.box.MailStore.Verdict.LATE;
 import static org.hollowmere.mail.box.MailStore.Verdict.SAFE;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.MailStorage;
@@ -32,6 +37,7 @@ import org.hollowmere.mail.box.MailStore.Arrival;
 import org.hollowmere.mail.box.OneCopyStorage;
 import org.hollowmere.mail.box.Records;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
@@ -39,6 +45,7 @@ import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.upgrade.OldRecords;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -649,6 +656,48 @@ class MailStoreTest extends MailStories {
         acknowledgeWhatWasSentAgain(false);
 
         assertThat(everythingOnDisk()).doesNotContain("Quillfeather");
+    }
+
+    /** Meeting a million keyed messages takes longer than an ack may. */
+    @Test
+    @Timeout(60)
+    void andTheAckDoesNotWaitUntilEveryLetterHasBeenMet() throws Exception {
+        quota = 4 * QUOTA;
+        reopen();
+        store(Mail.withKey(stored("a", 0, "Quillfeather"), "key"));
+        for (int seq = 0; seq < 4; seq++) store(stored("more than a page", seq, "x".repeat(QUOTA / 2)));
+        reopen();
+        store(Mail.withKey(stored("b", 0, "Quillfeather"), "key"));
+        store.close();
+        var isMeeting = new CompletableFuture<Boolean>();
+        var mayGoOn = new CompletableFuture<Boolean>();
+        MailStorage storage = open();
+        InvocationHandler slowToWarmUp = (_, method, arguments) -> {
+            if (method.getName().equals("letters")
+                    && Thread.currentThread().getName().equals("warming")) {
+                isMeeting.complete(true);
+                mayGoOn.get();
+            }
+            return method.invoke(storage, arguments);
+        };
+        store = new MailStore((MailStorage)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {MailStorage.class}, slowToWarmUp));
+        var warming = new FutureTask<>(() -> {
+            store.warmUp();
+            return true;
+        });
+        Thread.ofPlatform().name("warming").start(warming);
+        try {
+            isMeeting.get();
+            MailStore.Pass reader = Mail.connect(store);
+            reader.read(start).forEach(reader::onShown);
+
+            assertThat(Mail.ack(store, Map.of("a", 0L), start)).containsValue(Acks.Result.DONE);
+            assertThat(everythingOnDisk()).doesNotContain("Quillfeather");
+        } finally {
+            mayGoOn.complete(true);
+            warming.get();
+        }
     }
 
     private void acknowledgeWhatWasSentAgain(boolean readsFirst) throws Exception {

@@ -1,6 +1,5 @@
 package org.hollowmere.mail.box;
 
-import org.hollowmere.mail.facts.StorageFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +15,7 @@ import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.Key;
 import org.hollowmere.mail.facts.MessageName;
 import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.store.wire.Suite;
 

@@ -9,7 +9,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import org.hollowmere.core.stream.Receipt;
-import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Page;
@@ -242,8 +241,6 @@ public final class FileMail implements MailStorage {
                         it, () -> new Position(file.newestEpoch(), factsWriter, facts.incrementAndGet())))
                 .toList();
     }
-
-
 
     private static StoredLetter letterOf(Item item) throws StorageFailure {
         return Parcel.of(item).toLetter(false);

@@ -29,7 +29,6 @@ final class KeyQuota {
     private final Set<Address> knownSenders = new HashSet<>();
 
     private long newest;
-    private long records;
     private long charged;
     private @Nullable Long measuredAt;
     private boolean isLoaded;
@@ -46,12 +45,6 @@ final class KeyQuota {
         long time = keys.stream().mapToLong(Key::sentAt).max().orElseThrow();
         charges.merge(time / HOUR, Math.max(LEAST_CHARGE_PER_RECORD, (long) keys.size() * CHARGE_PER_KEY), Long::sum);
         newest = Math.max(newest, time);
-        records++;
-    }
-
-    /** How many it has been told of. */
-    synchronized long records() {
-        return records;
     }
 
     /** It has been told of all that earlier runs wrote. */

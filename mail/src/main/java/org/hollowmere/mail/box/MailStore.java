@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.Asker;
 import org.hollowmere.mail.facts.FactStore;
+import org.hollowmere.mail.facts.Key;
 import org.hollowmere.mail.facts.Ledger;
 import org.hollowmere.mail.facts.LetterFeed;
 import org.hollowmere.mail.facts.MessageName;
@@ -212,6 +213,9 @@ public final class MailStore implements AutoCloseable {
     /** What acks have named in letters that this run has not met. */
     private final Set<MessageName> unmet = ConcurrentHashMap.newKeySet();
 
+    /** Of a file: the {@link Key#high} of each key that has become done while some of its letters had not been met. */
+    private final Set<Long> newlyDone = ConcurrentHashMap.newKeySet();
+
     /** Of a file: the letters that it has yet to meet. */
     private @Nullable LetterFeed unindexed;
 
@@ -228,7 +232,7 @@ public final class MailStore implements AutoCloseable {
         this.storage = storage;
         quota = new KeyQuota(storage.quotaBytes());
         ledger = new Ledger(
-                storage, scratch, !storage.isRemote(), Platform.current().random(), quota::onDone);
+                storage, scratch, !storage.isRemote(), Platform.current().random(), this::onDone);
         sweeper = new Sweeper(ledger);
     }
 
@@ -289,7 +293,6 @@ public final class MailStore implements AutoCloseable {
             List<Acks.Request> requests = acks.stream().map(it -> it.request).toList();
             if (!ledger.hasListed() && !storage.isRemote()) ledger.list(false);
             if (!storage.isRemote() && !Acks.areOfWhatWasGiven(ledger, requests)) index();
-            long keysBefore = quota.records();
             Acks.Outcome outcome = Acks.write(ledger, requests, storage.timeOr(networkTime));
             if (storage.isRemote()) {
                 if (unmet.size() <= MAX_UNMET) unmet.addAll(outcome.unmet());
@@ -298,7 +301,7 @@ public final class MailStore implements AutoCloseable {
                         .map(it -> new AckResult(it, null))
                         .toList();
             }
-            StorageFailure failure = sweepFile(keysBefore);
+            StorageFailure failure = sweepFile();
             var results = new ArrayList<AckResult>();
             for (Acks.Resolved it : outcome.results())
                 results.add(new AckResult(it, failure != null && holds(it.letter()) ? failure : null));
@@ -379,14 +382,21 @@ public final class MailStore implements AutoCloseable {
         });
     }
 
-    /** A repeat of what has become done may be anywhere in the file. Returns why some text may be left. */
-    private @Nullable StorageFailure sweepFile(long keysBefore) throws StorageFailure {
+    private void onDone(List<Key> keys) {
+        quota.onDone(keys);
+        if (!storage.isRemote() && ledger.hasListed() && !isIndexed) keys.forEach(it -> newlyDone.add(it.high()));
+    }
+
+    /** Returns why some text may be left. */
+    private @Nullable StorageFailure sweepFile() throws StorageFailure {
         try {
             sweepWhatIsMet(true);
-            if (quota.records() != keysBefore && !isIndexed) {
-                index();
-                sweepWhatIsMet(true);
+            Set<Long> sought = Set.copyOf(newlyDone);
+            if (sought.isEmpty()) return null;
+            try (var _ = sweeps.take()) {
+                sweeper.eraseTextOfRepeats(key -> sought.contains(key.high()));
             }
+            newlyDone.removeAll(sought);
             return null;
         } catch (StorageFailure e) {
             if (e.kind() != StorageFailure.Kind.DISK_FULL || hasFailed()) throw e;

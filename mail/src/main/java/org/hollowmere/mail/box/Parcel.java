@@ -1,6 +1,5 @@
 package org.hollowmere.mail.box;
 
-import org.hollowmere.mail.facts.StorageFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.facts.Asker;
 import org.hollowmere.mail.facts.Key;
 import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StoredLetter;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.store.wire.Encoding;

@@ -81,7 +81,6 @@ public final class StorageFailure extends Exception {
         return failure instanceof StorageFailure it && it.kind == kind;
     }
 
-
     /** Whether the storage has answered, and will not take it. */
     public boolean isRefusal() {
         return kind == Kind.OVER_QUOTA || kind == Kind.DISK_FULL || kind == Kind.REVOKED;
@@ -94,5 +93,4 @@ public final class StorageFailure extends Exception {
     public Problem problem() {
         return problem;
     }
-
 }

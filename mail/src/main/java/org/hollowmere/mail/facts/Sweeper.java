@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.hollowmere.mail.facts.Inventory.Header;
 
@@ -79,6 +80,26 @@ public final class Sweeper {
         ledger.store().raiseFloor(floor);
         ledger.onWritten(List.of(new Fact.Floor(floor)));
         forgetWhatCameBefore(floor - FACTS_AGE_SECONDS);
+    }
+
+    /**
+     * Of a file whose letters have not all been met: takes the text out of the messages with those keys, if they are done. That is
+     * far quicker than meeting every letter, for which an ack cannot wait in a large file.
+     */
+    public void eraseTextOfRepeats(Predicate<Key> sought) throws StorageFailure {
+        try (LetterFeed feed = ledger.store().letters()) {
+            for (List<StoredLetter> page = feed.next(); !page.isEmpty(); page = feed.next()) {
+                var parts = new HashMap<Position, LongPredicate>();
+                for (StoredLetter letter : page) {
+                    Set<Long> spent = letter.messages().stream()
+                            .filter(it -> it.key() != null && sought.test(it.key()) && ledger.isDone(it.key()))
+                            .map(StoredLetter.Part::seq)
+                            .collect(Collectors.toSet());
+                    if (!spent.isEmpty()) parts.put(letter.position(), spent::contains);
+                }
+                if (!parts.isEmpty()) ledger.store().eraseText(parts);
+            }
+        }
     }
 
     static List<Fact> asFacts(List<Fact.Ack.Entry> acks, List<Key> done) {

@@ -1,6 +1,5 @@
 package org.hollowmere.mail.hosts;
 
-import org.hollowmere.mail.facts.Acks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -8,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Message;
-import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.Background;
 import org.hollowmere.mail.box.Drop;
@@ -20,6 +18,7 @@ import org.hollowmere.mail.drop.DropSecrets;
 import org.hollowmere.mail.drop.Envelope;
 import org.hollowmere.mail.drop.Letter;
 import org.hollowmere.mail.drop.Pass;
+import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.Asker;
 import org.hollowmere.mail.facts.Key;
 import org.hollowmere.mail.facts.Position;

@@ -13,7 +13,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.FactFormat;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Section;

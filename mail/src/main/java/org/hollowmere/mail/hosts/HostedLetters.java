@@ -1,6 +1,5 @@
 package org.hollowmere.mail.hosts;
 
-import org.hollowmere.mail.facts.Acks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,12 +9,12 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
-import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.Parcel;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.drop.DropKey;
+import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.FactStore.Finding;
 import org.hollowmere.mail.facts.FactStore.Finding.Missing;
 import org.hollowmere.mail.facts.Position;

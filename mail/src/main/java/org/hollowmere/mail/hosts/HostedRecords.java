@@ -1,18 +1,17 @@
 package org.hollowmere.mail.hosts;
 
-import org.hollowmere.mail.facts.Acks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.Records;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.hosts.MailFormat.RecordType;
@@ -56,7 +55,6 @@ public final class HostedRecords implements Records {
     public void erase(List<Name> names) throws StorageFailure {
         put(names.stream().map(it -> sealer.unsealed(RecordType.TOMBSTONE, it)).toList());
     }
-
 
     Entry floor(RecordType type, Section section, long began) {
         return sealer.unsealed(type, new Name(section, new Position(Math.max(0, began), 0, 0)));

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.FactFormat;
 import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.MailStorage;
@@ -181,8 +180,7 @@ public final class Move {
         for (Section section : List.of(Section.LABELS, Section.ACKS, Section.DONE)) {
             file.forEachPage(section, items -> {
                 var records = new ArrayList<Item>();
-                for (Item item : items)
-                    records.add(FactFormat.toItem(about(move, FactFormat.of(item)), next));
+                for (Item item : items) records.add(FactFormat.toItem(about(move, FactFormat.of(item)), next));
                 hosts.write(records);
             });
         }
@@ -259,6 +257,4 @@ public final class Move {
         file.write(List.of(new Item(Marks.endOfMove(move), stage.ordinal(), extent)));
         tries.put(move, stage);
     }
-
-
 }

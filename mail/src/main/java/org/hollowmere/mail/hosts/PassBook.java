@@ -3,7 +3,6 @@ package org.hollowmere.mail.hosts;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.drop.DropKey;
 import org.hollowmere.mail.drop.DropSecrets;
 import org.hollowmere.mail.drop.Letter;

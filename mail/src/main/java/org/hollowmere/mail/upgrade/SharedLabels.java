@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.Parcel;
 import org.hollowmere.mail.box.Records;
 import org.hollowmere.mail.box.Storage.Item;
@@ -50,7 +49,6 @@ public final class SharedLabels {
             if (!changed.isEmpty()) records.write(changed);
         });
     }
-
 
     private static Asker askerFrom(Parcel first) {
         return new Asker(Bytes.i64(Suite.hash("mail asker", first.position().toBytes()), 0), NO_TIME);

@@ -26,7 +26,7 @@ class FactFormatTest {
                 new Fact.Label(LETTER, "größe", -9, 4, 5),
                 new Fact.Ack(List.of(new Fact.Ack.Entry(-9, 1, 2, true), new Fact.Ack.Entry(4, 5, 6, false))),
                 new Fact.Done(List.of(KEY)))) {
-            assertThat(FactFormat.of(FactFormat.toItem(fact, () -> Position.START)))
+            assertThat(FactFormat.parse(FactFormat.toItem(fact, () -> Position.START)))
                     .isEqualTo(fact);
         }
     }
@@ -37,7 +37,7 @@ class FactFormatTest {
         var item = FactFormat.toItem(new Fact.Ack(List.of(sure, new Fact.Ack.Entry(7, 8, 9, true))), () -> LETTER);
         item.body()[item.body().length - 1] = 3;
 
-        assertThat(FactFormat.of(item)).isEqualTo(new Fact.Ack(List.of(sure)));
+        assertThat(FactFormat.parse(item)).isEqualTo(new Fact.Ack(List.of(sure)));
     }
 
     @Test
