@@ -11,6 +11,7 @@
 
   <properties>
     <borrowed.fixtures>../store/src/testFixtures/java</borrowed.fixtures>
+    <borrowed.fixtures.2>../mail/src/testFixtures/java</borrowed.fixtures.2>
   </properties>
 
   <dependencies>

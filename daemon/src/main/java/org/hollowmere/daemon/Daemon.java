@@ -47,6 +47,7 @@ import org.hollowmere.node.Worker;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
+import org.hollowmere.upgrade.mail.MailConverter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,7 +86,7 @@ public final class Daemon implements AutoCloseable {
         traffic = new TrafficMeter(loop, disk, role.listed() ? directory.trafficFile() : null, settings.monthlyCap());
         LocalMemory memory = LocalMemory.of(memoryBytes);
         var arrivals = new Budget(memory.arrivals());
-        mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20, arrivals);
+        mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20, arrivals, new MailConverter());
         // After a failed start too, its threads must end before the lock is given up.
         parts.push(() -> mailboxes.close(STOP_TIMEOUT));
         mailboxes.restore();

@@ -81,6 +81,7 @@ import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.upgrade.mail.MailConverter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -612,7 +613,7 @@ class HostedMailTest extends MailStories {
     @Test
     void aBackupThatIsRefusedLeavesAMailboxWithItsHosts(@TempDir Path here) throws Exception {
         var directory = new DataDirectory(here);
-        var files = new MailFiles(directory, QUOTA);
+        var files = new MailFiles(directory, QUOTA, new MailConverter(), _ -> {});
         Token token = Token.issue(group.root, firstHosts, "tenant", quota);
         try (var hosted = new MailStore(moveWith(files, token))) {
             hosted.store(List.of(stored("a", 0, "hosted")), start, _ -> {});
@@ -632,7 +633,7 @@ class HostedMailTest extends MailStories {
     void aTokenThatTheDiskHasRefusedIsSavedLater(@TempDir Path here) throws Exception {
         var directory = new DataDirectory(here);
         var unsaved = new CopyOnWriteArrayList<String>();
-        var files = new MailFiles(directory, QUOTA, unsaved::add);
+        var files = new MailFiles(directory, QUOTA, new MailConverter(), unsaved::add);
         try (MailStorage hosted = moveWith(files, Token.issue(group.root, firstHosts, "tenant", quota))) {
             Files.createDirectory(directory.hostsFile("box"));
             hosted.probe();
@@ -673,9 +674,9 @@ class HostedMailTest extends MailStories {
     @CsvSource({"full", "revoked", "revoked meanwhile", "revoked meanwhile and deleted"})
     void aMoveThatIsRefusedLeavesOneCopyThatCanMoveLater(String why, @TempDir Path here) throws Exception {
         var directory = new DataDirectory(here);
-        var files = new MailFiles(directory, 4 * QUOTA);
+        var files = new MailFiles(directory, 4 * QUOTA, new MailConverter(), _ -> {});
         String big = "x".repeat(QUOTA * 2 / 3);
-        try (var old = Mail.open(files.openOneCopy(files.plan("box", Placement.ONE_COPY)))) {
+        try (var old = new MailStore(files.openOneCopy(files.plan("box", Placement.ONE_COPY)))) {
             old.store(
                     List.of(
                             stored("a", 0, "read"),
@@ -714,7 +715,7 @@ class HostedMailTest extends MailStories {
                     .as("what uses the quota")
                     .isEmpty();
         }
-        try (var old = Mail.open(files.openOneCopy(plan))) {
+        try (var old = new MailStore(files.openOneCopy(plan))) {
             assertThat(Mail.texts(old)).hasSize(6);
             Mail.ack(old, Map.of("a", 0L, "b", 0L, "c", 1L), start);
             if (why.endsWith("deleted")) Mail.ack(old, Map.of("b", 1L, "c", 2L), start);
@@ -860,7 +861,7 @@ class HostedMailTest extends MailStories {
         Mail.put(here.resolve("box.db"), stored(INCOMING, 0, "unread"));
 
         try (MailStore old = Mail.open(here.resolve("box.db"))) {
-            assertThat(new Move(fileOf(old), hosted()).run(() -> store.raiseFloor(start)))
+            assertThat(new Move(mailOf(old), hosted()).run(() -> store.raiseFloor(start)))
                     .isEmpty();
         }
 
@@ -877,12 +878,12 @@ class HostedMailTest extends MailStories {
         try (MailStore old = Mail.open(here.resolve("box.db"));
                 HostedMail mover = open()) {
             Mail.ack(old, Map.of(INCOMING, 0L), start);
-            assertThatThrownBy(() -> new Move(fileOf(old), mover).run(HostedMailTest::crash))
+            assertThatThrownBy(() -> new Move(mailOf(old), mover).run(HostedMailTest::crash))
                     .isInstanceOf(StorageFailure.class);
             MailStore.Pass pass = store.newPass(0);
             assertThat(pass.read(start)).isEmpty();
 
-            assertThat(new Move(fileOf(old), mover).run(() -> {})).isEmpty();
+            assertThat(new Move(mailOf(old), mover).run(() -> {})).isEmpty();
 
             pass.reading().poll();
             assertThat(Mail.read(pass)).map(it -> it.message().seq()).containsExactly(1L);
@@ -893,7 +894,7 @@ class HostedMailTest extends MailStories {
     void aMoveThatIsHeldUpForDaysBeginsAgainAndBringsEachMessageOnce(@TempDir Path here) throws Exception {
         Mail.put(here.resolve("box.db"), stored(INCOMING, 0, "x".repeat(QUOTA * 2 / 3)));
         try (MailStore old = Mail.open(here.resolve("box.db"))) {
-            assertThatThrownBy(() -> new Move(fileOf(old), hosted()).run(HostedMailTest::crash))
+            assertThatThrownBy(() -> new Move(mailOf(old), hosted()).run(HostedMailTest::crash))
                     .isInstanceOf(StorageFailure.class);
             awaitSameRecords();
             network.daysAhead = 3;
@@ -933,7 +934,7 @@ class HostedMailTest extends MailStories {
                         if (!arguments[1].equals(Position.START)) throw StorageFailure.offline();
                         return new Storage.Page(page.items().subList(0, 1), true);
                     });
-            assertThatThrownBy(() -> new Move(firstPageOnly, hosted()).run(() -> {}))
+            assertThatThrownBy(() -> new Move(new FileMail(firstPageOnly, new MailConverter()), hosted()).run(() -> {}))
                     .isInstanceOf(StorageFailure.class);
 
             move(old);
@@ -1395,7 +1396,7 @@ class HostedMailTest extends MailStories {
     }
 
     private void move(MailStore old) throws Exception {
-        assertThat(new Move(fileOf(old), hosted()).run(() -> {})).isEmpty();
+        assertThat(new Move(mailOf(old), hosted()).run(() -> {})).isEmpty();
     }
 
     private HostedMail hosted() {
@@ -1435,7 +1436,7 @@ class HostedMailTest extends MailStories {
     private HostedMail open(Seed mailbox, Token token) {
         RpcTransport transport = network.join();
         caller = transport.address();
-        return new HostedMail(transport, () -> {}, mailbox, token, newerTokens::add);
+        return new HostedMail(transport, () -> {}, mailbox, token, new MailConverter(), newerTokens::add);
     }
 
     /** With -1, nobody is. */
@@ -1464,6 +1465,10 @@ class HostedMailTest extends MailStories {
         } catch (Malformed e) {
             throw new IOException(e);
         }
+    }
+
+    private static FileMail mailOf(MailStore old) {
+        return new FileMail(fileOf(old), new MailConverter());
     }
 
     private Request parse(byte[] request) throws IOException {

@@ -44,6 +44,7 @@ import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.testing.Tools;
 import org.hollowmere.text.Problem;
+import org.hollowmere.upgrade.mail.MailConverter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,7 +70,7 @@ class MailboxesTest {
     @BeforeEach
     void start(@TempDir Path data) throws Exception {
         daemon = LoneRouter.start(data);
-        mailboxes = new Mailboxes(daemon.loop(), daemon.directory(), QUOTA, new Budget(QUOTA));
+        mailboxes = new Mailboxes(daemon.loop(), daemon.directory(), QUOTA, new Budget(QUOTA), new MailConverter());
         daemon.directory().destinationKeys("box");
         file = daemon.directory().mailFile("box");
     }

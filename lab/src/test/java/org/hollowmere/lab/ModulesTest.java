@@ -107,6 +107,7 @@ class ModulesTest {
                         "org.hollowmere.attachment..",
                         "org.hollowmere.cleaner..",
                         "org.hollowmere.mail..",
+                        "org.hollowmere.upgrade..",
                         "org.hollowmere.chat..",
                         "org.hollowmere.newsroom..",
                         "org.hollowmere.daemon..")
@@ -122,6 +123,7 @@ class ModulesTest {
                         "org.hollowmere.node.sqlite",
                         "org.hollowmere.chat",
                         "org.hollowmere.mail..",
+                        "org.hollowmere.upgrade..",
                         "org.hollowmere.store..",
                         "org.hollowmere.newsroom..",
                         "org.hollowmere.lab.newsroom..")

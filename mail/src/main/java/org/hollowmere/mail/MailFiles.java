@@ -15,6 +15,8 @@ import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.Placement.Unsuitable;
+import org.hollowmere.mail.box.Converter;
+import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.OneCopyStorage;
 import org.hollowmere.mail.box.SpoolingStorage;
@@ -24,8 +26,6 @@ import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.Move;
 import org.hollowmere.mail.hosts.Token;
-import org.hollowmere.mail.upgrade.OldMail;
-import org.hollowmere.mail.upgrade.OldMailSalvage;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.rpc.RpcTransport;
@@ -49,6 +49,7 @@ final class MailFiles {
 
     private final DataDirectory directory;
     private final long quotaBytes;
+    private final Converter converter;
 
     /** The mailboxes whose file has been there since the router started. */
     private final Set<String> hadAFile = ConcurrentHashMap.newKeySet();
@@ -58,12 +59,9 @@ final class MailFiles {
 
     private final Consumer<String> onUnsaved;
 
-    MailFiles(DataDirectory directory, long quotaBytes) {
-        this(directory, quotaBytes, _ -> {});
-    }
-
     /** @param onUnsaved is told, on any thread, of a name that needs {@link #saveAgain} */
-    MailFiles(DataDirectory directory, long quotaBytes, Consumer<String> onUnsaved) {
+    MailFiles(DataDirectory directory, long quotaBytes, Converter converter, Consumer<String> onUnsaved) {
+        this.converter = converter;
         this.onUnsaved = onUnsaved;
         this.directory = directory;
         this.quotaBytes = quotaBytes;
@@ -97,7 +95,11 @@ final class MailFiles {
                 token == null || Files.notExists(unpublishedMark(name)));
     }
 
-    Storage openOneCopy(Plan plan) throws Problem, StorageFailure {
+    FileMail openOneCopy(Plan plan) throws Problem, StorageFailure {
+        return new FileMail(openWithSpool(plan), converter);
+    }
+
+    private Storage openWithSpool(Plan plan) throws Problem, StorageFailure {
         Path file = directory.mailFile(plan.name());
         if (plan.salvages()) salvageIfDamaged(SpoolingStorage.spoolOf(file));
         if (Files.notExists(file)) return SpoolingStorage.withLeftSpool(file, openOrSalvage(plan));
@@ -116,7 +118,7 @@ final class MailFiles {
         } catch (StorageFailure e) {
             Path file = directory.mailFile(plan.name());
             if (!plan.salvages() || !OneCopyStorage.offersSalvage(e)) throw e;
-            OldMailSalvage.salvage(file);
+            converter.salvageFile(file);
             return openOneCopy(plan.name());
         }
     }
@@ -139,7 +141,7 @@ final class MailFiles {
             throw lostFile(name, "Put a backup in its place. To start empty, restart the router and open the mailbox.");
         }
         if (Files.exists(file)) hadAFile.add(name);
-        OldMail.upgrade(file);
+        converter.convertFile(file);
         OneCopyStorage storage = OneCopyStorage.open(file, quotaBytes, isLost);
         hadAFile.add(name);
         try {
@@ -155,7 +157,7 @@ final class MailFiles {
     MailStorage openHosted(Plan plan, Token token, RpcTransport transport, Runnable hangUp)
             throws Problem, StorageFailure {
         String name = plan.name();
-        var hosted = new HostedMail(transport, hangUp, plan.keys(), token, newer -> trySave(plan, newer));
+        var hosted = new HostedMail(transport, hangUp, plan.keys(), token, converter, newer -> trySave(plan, newer));
         Path file = directory.mailFile(name);
         try {
             if (!plan.publishes() && Files.exists(directory.hostsFile(name))) markUnpublished(name);
@@ -221,7 +223,7 @@ final class MailFiles {
         String name = plan.name();
         boolean isBackup = Files.exists(directory.hostsFile(name)) && !directory.isMarkedAsMailbox(name);
         try (Storage here = SpoolingStorage.withLeftSpool(directory.mailFile(name), openOneCopy(name))) {
-            var move = new Move(here, hosted);
+            var move = new Move(new FileMail(here, converter), hosted);
             StorageFailure refusal = move.run(() -> freeze(plan, token)).orElse(null);
             if (refusal != null && !isBackup && !move.hasEnded()) throw keepOneCopy(name, refusal);
             if (refusal != null) setAside(name, refusal);

@@ -15,14 +15,13 @@ import java.util.function.Consumer;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.mail.MailFiles.Plan;
-import org.hollowmere.mail.box.FileMail;
+import org.hollowmere.mail.box.Converter;
 import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.mail.send.Callers;
-import org.hollowmere.mail.upgrade.OldRecords;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Worker;
@@ -74,22 +73,30 @@ public final class Mailboxes {
     private final Set<MailStore> openStores = ConcurrentHashMap.newKeySet();
     private long nextWarning = Long.MIN_VALUE;
 
-    public Mailboxes(RouterLoop router, DataDirectory directory, long quotaBytes, Budget unsynced) {
+    public Mailboxes(
+            RouterLoop router, DataDirectory directory, long quotaBytes, Budget unsynced, Converter converter) {
         this(
                 new MailLoop.OfRouter(router),
                 new Worker("mail-planner", router),
                 Worker.sideBySide("mail", router),
                 directory,
                 quotaBytes,
-                unsynced);
+                unsynced,
+                converter);
     }
 
     public Mailboxes(
-            MailLoop loop, Worker planner, Worker workers, DataDirectory directory, long quotaBytes, Budget unsynced) {
+            MailLoop loop,
+            Worker planner,
+            Worker workers,
+            DataDirectory directory,
+            long quotaBytes,
+            Budget unsynced,
+            Converter converter) {
         this.unsynced = unsynced;
         this.loop = loop;
         this.directory = directory;
-        files = new MailFiles(directory, quotaBytes, name -> loop.execute(() -> saveLater(name)));
+        files = new MailFiles(directory, quotaBytes, converter, name -> loop.execute(() -> saveLater(name)));
         this.planner = planner;
         this.workers = workers;
     }
@@ -294,7 +301,7 @@ public final class Mailboxes {
         Token token = plan.token();
         Callable<MailStore> loading = () -> {
             MailStorage storage = token == null || caller == null
-                    ? new FileMail(files.openOneCopy(plan), OldRecords::upgradeFile)
+                    ? files.openOneCopy(plan)
                     : files.openHosted(plan, token, caller.network(), caller.hangUp());
             var store = new MailStore(storage);
             openStores.add(store);

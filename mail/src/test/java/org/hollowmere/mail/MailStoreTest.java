@@ -42,7 +42,6 @@ import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.mail.facts.StreamLabels;
-import org.hollowmere.mail.upgrade.OldRecords;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,7 +63,7 @@ class MailStoreTest extends MailStories {
 
     @Override
     MailStorage open() throws Exception {
-        return new FileMail(disk.open(file, quota), OldRecords::upgradeFile);
+        return new FileMail(disk.open(file, quota), new NothingOld());
     }
 
     @Override

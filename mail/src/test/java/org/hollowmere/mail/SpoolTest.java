@@ -138,7 +138,7 @@ class SpoolTest {
     @Test
     void movingItAwayChangesTheMailboxsStamp() throws Exception {
         Path spool = leaveASpool();
-        var files = new MailFiles(directory, QUOTA);
+        var files = new MailFiles(directory, QUOTA, new NothingOld(), _ -> {});
         String before = files.stamp("box").orElseThrow();
 
         Files.delete(spool);
@@ -156,8 +156,8 @@ class SpoolTest {
     }
 
     private Continuity continuityAfter(Placement opening) throws Exception {
-        var files = new MailFiles(directory, QUOTA);
-        try (Storage storage = files.openOneCopy(files.plan("box", opening))) {
+        var files = new MailFiles(directory, QUOTA, new NothingOld(), _ -> {});
+        try (Storage storage = files.openOneCopy(files.plan("box", opening)).file()) {
             return storage.continuity();
         }
     }
@@ -170,8 +170,8 @@ class SpoolTest {
     }
 
     private List<String> textsAfterARestart() throws Exception {
-        var files = new MailFiles(directory, QUOTA);
-        try (var store = Mail.open(files.openOneCopy(files.plan("box", Placement.AS_BEFORE)))) {
+        var files = new MailFiles(directory, QUOTA, new NothingOld(), _ -> {});
+        try (var store = new MailStore(files.openOneCopy(files.plan("box", Placement.AS_BEFORE)))) {
             return Mail.texts(store);
         }
     }

@@ -10,7 +10,7 @@ import org.hollowmere.mail.facts.StorageFailure;
 import org.jspecify.annotations.Nullable;
 
 /** Takes all that a mailbox shows it, and acknowledges nothing. */
-final class FakeReader implements Reader {
+public class FakeReader implements Reader {
     final BlockingQueue<StoredMessage> shown = new LinkedBlockingQueue<>();
 
     @Override

@@ -32,7 +32,6 @@ import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
-import org.hollowmere.mail.upgrade.OldRecords;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.RouterLoop;
@@ -53,7 +52,7 @@ final class Mail {
     }
 
     static MailStore open(Storage file) {
-        return new MailStore(new FileMail(file, OldRecords::upgradeFile));
+        return new MailStore(new FileMail(file, new NothingOld()));
     }
 
     static Mailbox online(RouterLoop loop, DataDirectory directory, String name, MailStore store) throws Exception {

@@ -27,6 +27,7 @@ import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.send.Outbox;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
+import org.hollowmere.upgrade.mail.MailConverter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,7 @@ class MailboxBindingTest {
     void start(@TempDir Path data) throws Exception {
         daemon = LoneRouter.start(data);
         loop = daemon.loop();
-        mailboxes = new Mailboxes(loop, daemon.directory(), MIB, new Budget(MIB));
+        mailboxes = new Mailboxes(loop, daemon.directory(), MIB, new Budget(MIB), new MailConverter());
         var opened = new CompletableFuture<Mailbox>();
         loop.execute(() -> mailboxes.open("box", Placement.ONE_COPY, opened::complete, opened::completeExceptionally));
         mailbox = opened.get();

@@ -48,6 +48,7 @@ import org.hollowmere.store.wire.DecryptionKey;
 import org.hollowmere.store.wire.EncryptionKey;
 import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Seeds;
+import org.hollowmere.upgrade.mail.MailConverter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -719,7 +720,8 @@ class DropStoriesTest {
     }
 
     private static MailStore anotherRun(World world, Owner of) {
-        return new MailStore(new HostedMail(world.client().network(), () -> {}, of.keys, world.token(QUOTA), _ -> {}));
+        return new MailStore(new HostedMail(
+                world.client().network(), () -> {}, of.keys, world.token(QUOTA), new MailConverter(), _ -> {}));
     }
 
     /** All that a new connection to that run is shown. */

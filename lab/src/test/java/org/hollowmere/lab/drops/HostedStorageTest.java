@@ -29,6 +29,7 @@ import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Seeds;
+import org.hollowmere.upgrade.mail.MailConverter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -53,7 +54,13 @@ class HostedStorageTest {
         Run(World world) throws StorageFailure {
             this.world = world;
             machine = world.newMachine();
-            mail = new HostedMail(world.join(machine.launch()), () -> {}, world.root, world.token(8 << 20), _ -> {});
+            mail = new HostedMail(
+                    world.join(machine.launch()),
+                    () -> {},
+                    world.root,
+                    world.token(8 << 20),
+                    new MailConverter(),
+                    _ -> {});
             writer = world.random.nextLong();
             mail.list(false, facts::add);
         }

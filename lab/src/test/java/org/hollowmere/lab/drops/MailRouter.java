@@ -17,24 +17,23 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Message;
-import org.hollowmere.core.stream.Outcome;
-import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.lab.drops.MailModel.Reply;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.mail.AmbiguousLabel;
+import org.hollowmere.mail.FakeReader;
 import org.hollowmere.mail.Mailbox;
 import org.hollowmere.mail.MailboxCursor;
 import org.hollowmere.mail.Mailboxes;
 import org.hollowmere.mail.Placement;
-import org.hollowmere.mail.Reader;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.text.Problem;
+import org.hollowmere.upgrade.mail.MailConverter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class MailRouter {
     private static final String NAME = "box";
 
-    private final class Application implements Reader {
+    private final class Application extends FakeReader {
         final Mailbox mailbox;
         final MailModel.Connection connection = model.connect(machine.name());
         final Map<Stream, String> labels = new HashMap<>();
@@ -111,24 +110,6 @@ final class MailRouter {
         public @Nullable Object labelOf(Stream stream) {
             return labels.get(stream);
         }
-
-        @Override
-        public void onReady() {}
-
-        @Override
-        public void onPublished(long version) {}
-
-        @Override
-        public void onDelivered(Stream stream, long seq) {}
-
-        @Override
-        public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {}
-
-        @Override
-        public void onRoom(Stream stream) {}
-
-        @Override
-        public void onClosed(Stream stream, Reason reason) {}
     }
 
     /** A stream to the mailbox's address. It ends with the run that it has reached. */
@@ -326,7 +307,8 @@ final class MailRouter {
     }
 
     private Mailboxes restore(SimLoop run) {
-        var restored = new Mailboxes(run, run.newWorker(), run.newWorker(), directory, 1 << 20, new Budget(64 << 20));
+        var restored = new Mailboxes(
+                run, run.newWorker(), run.newWorker(), directory, 1 << 20, new Budget(64 << 20), new MailConverter());
         run.execute(() -> {
             try {
                 restored.restore();

@@ -31,6 +31,7 @@ import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Seeds;
+import org.hollowmere.upgrade.mail.MailConverter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,7 +135,8 @@ class MailboxStoriesTest {
                     new StoredMessage(StreamLabels.of(1), 0, keys.address(Suite.crypto()), Bytes.ascii("first")),
                     new byte[0],
                     new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now));
-            try (var run = new MailStore(new HostedMail(world.client().network(), () -> {}, keys, token, _ -> {}))) {
+            try (var run = new MailStore(
+                    new HostedMail(world.client().network(), () -> {}, keys, token, new MailConverter(), _ -> {}))) {
                 assertThat(run.store(List.of(first), world.now() + 3_600_000, _ -> {}))
                         .containsExactly(MailStore.Verdict.SAFE);
             }
@@ -455,7 +457,7 @@ class MailboxStoriesTest {
             first.ack(old);
             world.sleep(30);
             first.machine.kill();
-            new MailStore(new HostedMail(world.client().network(), () -> {}, keys, token, _ -> {}))
+            new MailStore(new HostedMail(world.client().network(), () -> {}, keys, token, new MailConverter(), _ -> {}))
                     .raiseFloor(world.now());
             store(answerAt(opened()), "new answer", "");
 
@@ -525,7 +527,7 @@ class MailboxStoriesTest {
             first.delete(null);
             world.await("the deletion", first::isIdle);
 
-            var hosts = new HostedMail(world.client().network(), () -> {}, keys, token, _ -> {});
+            var hosts = new HostedMail(world.client().network(), () -> {}, keys, token, new MailConverter(), _ -> {});
             for (Section section : List.of(Section.PARCELS, Section.PICKS, Section.DONE))
                 assertThat(hosts.records().list(section, Position.START).items())
                         .isEmpty();
@@ -883,7 +885,7 @@ class MailboxStoriesTest {
     private Runnable compactionPausedAfter(int rounds) throws Exception {
         SimMachine other = world.newMachine();
         SimProcess process = other.launch();
-        var hosts = new HostedMail(world.join(process), () -> {}, keys, token, _ -> {});
+        var hosts = new HostedMail(world.join(process), () -> {}, keys, token, new MailConverter(), _ -> {});
         World.spawn(process, () -> {
             var _ = catchThrowable(() -> new MailStore(hosts).raiseFloor(world.now()));
         });

@@ -24,6 +24,7 @@ import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Signal;
+import org.hollowmere.upgrade.mail.MailConverter;
 
 /** One run of a mailbox, with nothing but its keys and token, and a reader of its drop. */
 final class Owner {
@@ -67,7 +68,7 @@ final class Owner {
         this.token = token;
         machine = world.newMachine();
         SimProcess process = machine.launch();
-        var storage = new HostedMail(world.join(process), () -> {}, keys, token, _ -> {});
+        var storage = new HostedMail(world.join(process), () -> {}, keys, token, new MailConverter(), _ -> {});
         drop = storage.drop().orElseThrow();
         store = new MailStore(world.hasNoRoomForFacts ? refusingFacts(storage) : storage);
         pass = store.newPass(world.now());

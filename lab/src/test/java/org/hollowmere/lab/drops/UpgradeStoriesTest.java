@@ -12,6 +12,7 @@ import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.Token;
+import org.hollowmere.upgrade.mail.MailConverter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,8 +53,13 @@ class UpgradeStoriesTest {
         Handover left = leftBy(SEEDS.getFirst());
         World.resume(left, world -> {
             var keys = new Seed(HexFormat.of().parseHex(left.text("owner")));
-            var run =
-                    new HostedMail(world.client().network(), () -> {}, keys, Token.parse(left.text("token")), _ -> {});
+            var run = new HostedMail(
+                    world.client().network(),
+                    () -> {},
+                    keys,
+                    Token.parse(left.text("token")),
+                    new MailConverter(),
+                    _ -> {});
             int old = run.records().list(Section.KEYS, Position.START).items().size();
             Runnable rejoin = world.cut(world.hosts.getLast().machine, _ -> true);
 

@@ -31,14 +31,8 @@ public final class FileMail implements MailStorage {
     /** A label is needed for so long after its last use. */
     private static final long LABEL_MILLIS = Duration.ofDays(9).toMillis();
 
-    /** Turns what an earlier release left in a file into facts there, or else gives them to the sink. */
-    @FunctionalInterface
-    public interface Upgrade {
-        void run(Records file, Sink sink) throws StorageFailure;
-    }
-
     private final Storage file;
-    private final Upgrade upgrade;
+    private final Converter converter;
     private final long factsWriter = Platform.current().random().nextLong();
     private final AtomicLong facts = new AtomicLong();
     private final Turns listing = new Turns();
@@ -49,9 +43,9 @@ public final class FileMail implements MailStorage {
 
     private volatile Position lastOwn = Position.START;
 
-    public FileMail(Storage file, Upgrade upgrade) {
+    public FileMail(Storage file, Converter converter) {
         this.file = file;
-        this.upgrade = upgrade;
+        this.converter = converter;
     }
 
     public Storage file() {
@@ -121,7 +115,7 @@ public final class FileMail implements MailStorage {
     public boolean list(boolean ofAll, Sink sink) throws StorageFailure {
         try (var _ = listing.take()) {
             if (hasListed) return true;
-            upgrade.run(file, sink);
+            converter.convertRecords(file, sink);
             Optional<Item> floor = file.get(FLOOR);
             if (floor.isPresent()) sink.take(new Fact.Floor(floor.get().version()));
             for (Section section : FactFormat.SECTIONS) {

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
@@ -19,7 +18,6 @@ import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.box.Turns;
 import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.FactStore;
-import org.hollowmere.mail.facts.LetterFeed;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.hosts.MailFormat.RecordType;
@@ -76,8 +74,8 @@ final class HostedFacts {
     /** Whether all three hosts' old records are facts. Until then a listing of all three may lack a skip. */
     private volatile boolean isUpgraded;
 
-    HostedFacts(HostedRecords records, Runnable onMoveEnded, Supplier<LetterFeed> letters) {
-        upgrade = new HostedUpgrade(records, letters);
+    HostedFacts(HostedRecords records, Runnable onMoveEnded, HostedUpgrade upgrade) {
+        this.upgrade = upgrade;
         this.records = records;
         this.onMoveEnded = onMoveEnded;
         hosts = records.hosts;

@@ -16,6 +16,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.mail.box.Continuity;
+import org.hollowmere.mail.box.Converter;
 import org.hollowmere.mail.box.FactFormat;
 import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.Parcel;
@@ -59,12 +60,21 @@ public final class HostedMail implements MailStorage {
      *
      * @param onAnswered is told before anything is first confirmed, and again whenever a host has been replaced
      */
-    public HostedMail(RpcTransport network, Runnable hangUp, Seed keys, Token token, Consumer<Token> onAnswered) {
+    public HostedMail(
+            RpcTransport network,
+            Runnable hangUp,
+            Seed keys,
+            Token token,
+            Converter converter,
+            Consumer<Token> onAnswered) {
         this.hangUp = hangUp;
         hosts = new HostCalls(network, token, onAnswered);
         records = new HostedRecords(hosts, new MailFormat.Sealer(keys, token));
         drop = new HostedDrop(hosts, network.address(), keys, token);
-        facts = new HostedFacts(records, () -> feeds.forEach(HostedFeed::onMoveEnded), this::letters);
+        facts = new HostedFacts(
+                records,
+                () -> feeds.forEach(HostedFeed::onMoveEnded),
+                new HostedUpgrade(records, this::letters, converter));
         letters = new HostedLetters(records, drop);
     }
 

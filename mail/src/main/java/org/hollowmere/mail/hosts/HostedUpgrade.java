@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.hollowmere.mail.box.Converter;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
@@ -12,8 +13,6 @@ import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StoredLetter;
 import org.hollowmere.mail.hosts.MailFormat.RecordType;
-import org.hollowmere.mail.upgrade.OldRecords;
-import org.hollowmere.mail.upgrade.SharedLabels;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Slice;
@@ -21,7 +20,7 @@ import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
 
 /**
- * Has {@link OldRecords} turn what earlier releases left at a mailbox's hosts into facts. Two hosts' word is enough to go on. But one of
+ * Has a {@link Converter} turn what earlier releases left at a mailbox's hosts into facts. Two hosts' word is enough to go on. But one of
  * those may hide a record, so it is done again once all three answer, and only then are the old records erased.
  */
 final class HostedUpgrade {
@@ -42,8 +41,10 @@ final class HostedUpgrade {
 
     private final HostedRecords records;
     private final Supplier<LetterFeed> letters;
+    private final Converter converter;
 
-    HostedUpgrade(HostedRecords records, Supplier<LetterFeed> letters) {
+    HostedUpgrade(HostedRecords records, Supplier<LetterFeed> letters, Converter converter) {
+        this.converter = converter;
         this.records = records;
         this.letters = letters;
     }
@@ -57,11 +58,11 @@ final class HostedUpgrade {
         long lastOldMail = isFirst ? records.hosts.networkTime() : Long.MIN_VALUE;
         var marks = new ArrayList<>(List.of(STOP));
         boolean hasHeardAll = true;
-        try (var old = new OldRecords(true)) {
-            for (Section section : OldRecords.SECTIONS) hasHeardAll = read(section, hasHeardAll, old, marks);
+        try (var old = converter.ofHostedRecords()) {
+            for (Section section : Converter.OLD_SECTIONS) hasHeardAll = read(section, hasHeardAll, old, marks);
             if (!old.isEmpty()) {
                 putUnlessRefused(List.of(records.sealer.seal(STOP)));
-                if (isFirst && old.mayShareLabels()) SharedLabels.separate(records, true);
+                if (isFirst) old.separateStreams(records);
                 meetLetters(old);
                 if (rival.hasEnded()) return true;
                 old.writeTo(records::write, lastOldMail);
@@ -87,7 +88,8 @@ final class HostedUpgrade {
     }
 
     /** Returns whether all three hosts have answered for every page. */
-    private boolean read(Section section, boolean ofAll, OldRecords old, List<Item> marks) throws StorageFailure {
+    private boolean read(Section section, boolean ofAll, Converter.Conversion old, List<Item> marks)
+            throws StorageFailure {
         boolean hasHeardAll = ofAll;
         Optional<RecordId> after = Optional.empty();
         do {
@@ -106,7 +108,7 @@ final class HostedUpgrade {
         return hasHeardAll;
     }
 
-    private void meetLetters(OldRecords old) throws StorageFailure {
+    private void meetLetters(Converter.Conversion old) throws StorageFailure {
         try (LetterFeed feed = letters.get()) {
             feed.poll(); // It then hears the third host too.
             for (List<StoredLetter> page = feed.next(); !page.isEmpty(); page = feed.next())

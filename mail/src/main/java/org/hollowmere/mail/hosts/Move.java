@@ -25,7 +25,6 @@ import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.Rows;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StoredLetter;
-import org.hollowmere.mail.upgrade.OldRecords;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Refusal;
@@ -58,9 +57,9 @@ public final class Move {
     private final Map<Position, Stage> tries = new LinkedHashMap<>();
     private boolean hasEnded;
 
-    public Move(Storage file, HostedMail to) {
-        this.file = file;
-        mail = new FileMail(file, OldRecords::upgradeFile);
+    public Move(FileMail from, HostedMail to) {
+        file = from.file();
+        mail = from;
         hosts = to.records();
     }
 

@@ -1,4 +1,4 @@
-package org.hollowmere.mail.upgrade;
+package org.hollowmere.upgrade.mail;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -7,6 +7,7 @@ import java.util.List;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.mail.box.Converter;
 import org.hollowmere.mail.box.FactFormat;
 import org.hollowmere.mail.box.Parcel;
 import org.hollowmere.mail.box.Records;
@@ -24,13 +25,11 @@ import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.store.wire.Suite;
 
 /**
- * Turns the notes and keys of bac96f4a and 4498513b into facts. It is given those records, then every stored letter, and then writes.
+ * Turns the notes and keys of bac96f4a and 4498513b into facts.
  * Letters stay as they are. The same records give the same facts under the same names, by no clock, so it can be repeated.
  * docs/protocol/mail.md has the old formats.
  */
-public final class OldRecords implements AutoCloseable {
-    public static final List<Section> SECTIONS = List.of(Section.NOTES, Section.KEYS);
-
+final class OldRecords implements Converter.Conversion {
     // The versions of the records among the keys.
     private static final long KEYS_BY_ADDRESS = 0;
     private static final long KEYS_BY_DROP = 2;
@@ -56,7 +55,7 @@ public final class OldRecords implements AutoCloseable {
     private boolean isEmpty = true;
     private long notesWithoutAsker;
 
-    public OldRecords(boolean isRemote) {
+    OldRecords(boolean isRemote) {
         this.isRemote = isRemote;
     }
 
@@ -64,17 +63,17 @@ public final class OldRecords implements AutoCloseable {
      * Does it all for a mail file, and then erases the old records. It costs two lookups if there are none. On a full disk they stay,
      * and the sink gets the facts, since only reading the mail can make room.
      */
-    public static void upgradeFile(Records file, FactStore.Sink sink) throws StorageFailure {
+    static void upgradeFile(Records file, FactStore.Sink sink) throws StorageFailure {
         try (var old = new OldRecords(false)) {
-            for (Section section : SECTIONS) file.forEachPage(section, old::take);
+            for (Section section : Converter.OLD_SECTIONS) file.forEachPage(section, old::take);
             if (old.isEmpty()) return;
-            if (old.mayShareLabels()) SharedLabels.separate(file, false);
+            old.separateStreams(file);
             file.forEachPage(Section.PARCELS, items -> {
                 for (Item item : items) old.meet(Parcel.of(item).toLetter(false));
             });
             try {
                 old.writeTo(file::write, Long.MIN_VALUE);
-                for (Section section : SECTIONS)
+                for (Section section : Converter.OLD_SECTIONS)
                     file.forEachPage(
                             section,
                             items -> file.erase(items.stream().map(Item::name).toList()));
@@ -93,7 +92,7 @@ public final class OldRecords implements AutoCloseable {
         return Bytes.i64(Suite.hash("mail name", name.getBytes(StandardCharsets.UTF_8)), 0);
     }
 
-    /** Some records of the {@link #SECTIONS}. */
+    @Override
     public void take(List<Item> records) throws StorageFailure {
         try {
             for (Item record : records) {
@@ -108,16 +107,17 @@ public final class OldRecords implements AutoCloseable {
         }
     }
 
-    /** If so, no reader has left a trace, and the letters need not be met. */
+    @Override
     public boolean isEmpty() {
         return isEmpty;
     }
 
-    /** Whether {@link SharedLabels} may have work. */
-    public boolean mayShareLabels() {
-        return notesWithoutAsker > 1;
+    @Override
+    public void separateStreams(Records parcels) throws StorageFailure {
+        if (notesWithoutAsker > 1) SharedLabels.separate(parcels, isRemote);
     }
 
+    @Override
     public void meet(StoredLetter letter) throws StorageFailure {
         Object label = letter.label();
         tables.update(
@@ -135,7 +135,7 @@ public final class OldRecords implements AutoCloseable {
         if (isRemote) pins.meet(letter);
     }
 
-    /** Letters that were sent after {@code lastOldMail} are known only to readers that write facts */
+    @Override
     public void writeTo(PageReader to, long lastOldMail) throws StorageFailure {
         var out = new FactWriter(to);
         writeKeys(out);

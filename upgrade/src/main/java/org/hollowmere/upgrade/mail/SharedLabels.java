@@ -1,4 +1,4 @@
-package org.hollowmere.mail.upgrade;
+package org.hollowmere.upgrade.mail;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +17,7 @@ import org.hollowmere.store.wire.Suite;
  * The first releases could store two streams under one label of a reader's, with nothing to tell them apart but that {@code seq} begins
  * again. An ack outlives its letter, and would reach both. So the later stream's parcels are written again, with an asker of their own.
  */
-public final class SharedLabels {
+final class SharedLabels {
     /** No reader has connected then. */
     private static final long NO_TIME = -1;
 
@@ -29,7 +29,7 @@ public final class SharedLabels {
     private SharedLabels() {}
 
     /** It can be repeated, wherever it was cut short. */
-    public static void separate(Records records, boolean isRemote) throws StorageFailure {
+    static void separate(Records records, boolean isRemote) throws StorageFailure {
         Map<Long, Last> streams = new HashMap<>();
         records.forEachPage(Section.PARCELS, items -> {
             var changed = new ArrayList<Item>();

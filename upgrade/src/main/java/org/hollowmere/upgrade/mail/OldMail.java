@@ -1,4 +1,4 @@
-package org.hollowmere.mail.upgrade;
+package org.hollowmere.upgrade.mail;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,7 +32,7 @@ import org.sqlite.SQLiteErrorCode;
  * Turns a mail file with the tables {@code letters} and {@code keys}, as releases up to 179b17f6 wrote it, into one of the
  * store's. The new file is made beside the old one and then takes its name, so a kill leaves one of the two whole.
  */
-public final class OldMail {
+final class OldMail {
     private static final long LAST_VERSION = 2;
 
     /** Added to the version between the two commits of a batch. Such a batch had no receipt. */
@@ -53,7 +53,7 @@ public final class OldMail {
     }
 
     /** Does nothing to a file that is missing, or of another kind. One that is damaged is left as it is. */
-    public static void upgrade(Path file) throws StorageFailure {
+    static void upgrade(Path file) throws StorageFailure {
         Path log = file.resolveSibling(file.getFileName() + "-wal");
         if (Files.notExists(file) && Files.exists(log))
             throw OneCopyStorage.damaged(file, "only its -wal file is left", "");

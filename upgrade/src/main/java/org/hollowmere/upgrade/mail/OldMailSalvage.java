@@ -1,4 +1,4 @@
-package org.hollowmere.mail.upgrade;
+package org.hollowmere.upgrade.mail;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +23,7 @@ import org.sqlite.JDBC;
  * Salvages a file that {@link OldMail} cannot convert: it keeps the letters whose checksums are right, wherever they lie. The
  * keys are given up, since one whose letter is lost would swallow its resend.
  */
-public final class OldMailSalvage {
+final class OldMailSalvage {
     /** They are id, stream, seq, sender, checksum and data. */
     private static final int COLUMNS = 6;
 
@@ -32,7 +32,7 @@ public final class OldMailSalvage {
     private OldMailSalvage() {}
 
     /** Salvages a file of either format. */
-    public static void salvage(Path file) throws StorageFailure {
+    static void salvage(Path file) throws StorageFailure {
         boolean isOld;
         try {
             isOld = isOld(file);

@@ -24,11 +24,10 @@ import org.hollowmere.mail.box.MailStore.Shown;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
-import org.hollowmere.mail.upgrade.OldMail;
-import org.hollowmere.mail.upgrade.OldMailSalvage;
 import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.testing.Tools;
+import org.hollowmere.upgrade.mail.MailConverter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -231,9 +230,9 @@ class OldMailTest {
             else if (damage.equals("sector")) channel.write(ByteBuffer.allocate(512), 4096 - 512);
             else channel.write(ByteBuffer.allocate(4096));
         }
-        var files = new MailFiles(data, Mail.QUOTA);
+        var files = new MailFiles(data, Mail.QUOTA, new MailConverter(), _ -> {});
 
-        try (var store = Mail.open(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
+        try (var store = new MailStore(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
             assertThat(Mail.texts(store))
                     .containsSubsequence("first", "", "answer to question", "answer to 7")
                     .doesNotHaveDuplicates()
@@ -247,9 +246,9 @@ class OldMailTest {
     void salvageKeepsTheLettersThatAreOnlyInTheLog() throws Exception {
         copy("cc99feb", data.root());
 
-        OldMailSalvage.salvage(file);
+        new MailConverter().salvageFile(file);
 
-        try (MailStore store = Mail.open(file)) {
+        try (MailStore store = OldRecordsTest.convert(file)) {
             assertThat(Mail.texts(store).equals(UNREAD)).isTrue();
         }
     }
@@ -258,9 +257,9 @@ class OldMailTest {
     void salvageGivesUpOnlyADamagedLetterAndTakesItsResend() throws Exception {
         copy("179b17f6", data.root());
         change("UPDATE letters SET checksum = 0 WHERE seq = 3");
-        var files = new MailFiles(data, Mail.QUOTA);
+        var files = new MailFiles(data, Mail.QUOTA, new MailConverter(), _ -> {});
 
-        try (var store = Mail.open(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
+        try (var store = new MailStore(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
             store.store(List.of(again("c")), madeAt, _ -> {});
             assertThat(Mail.texts(store)).containsExactly("first", "", "answer to question", "answer to 7", "c");
         }
@@ -300,8 +299,8 @@ class OldMailTest {
         private Upgrader() {}
 
         public static void main(String[] arguments) throws StorageFailure {
-            OldMail.upgrade(Path.of(arguments[0]));
-            Mail.open(Path.of(arguments[0])).close();
+            new MailConverter().convertFile(Path.of(arguments[0]));
+            OldRecordsTest.convert(Path.of(arguments[0])).close();
         }
     }
 
@@ -346,8 +345,8 @@ class OldMailTest {
     }
 
     private MailStore upgrade() throws StorageFailure {
-        OldMail.upgrade(file);
-        return Mail.open(file);
+        new MailConverter().convertFile(file);
+        return OldRecordsTest.convert(file);
     }
 
     /** As the application socket hashes a key. */

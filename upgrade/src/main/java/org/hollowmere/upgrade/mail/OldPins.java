@@ -1,4 +1,4 @@
-package org.hollowmere.mail.upgrade;
+package org.hollowmere.upgrade.mail;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.mail.box.Converter;
+import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.Import;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
@@ -27,9 +29,9 @@ import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
-import org.hollowmere.mail.upgrade.OldRecords;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.testing.Tools;
+import org.hollowmere.upgrade.mail.MailConverter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,9 +57,9 @@ class OldRecordsTest {
             }
 
             try (Storage file = OneCopyStorage.open(data.mailFile("box"), Mail.QUOTA, false);
-                    MailStore store = Mail.open(file)) {
+                    MailStore store = convert(file)) {
                 assertIsWhole(store, data, file);
-                for (Section section : OldRecords.SECTIONS)
+                for (Section section : Converter.OLD_SECTIONS)
                     assertThat(file.list(section, Position.START).items()).isEmpty();
             }
         }
@@ -83,13 +85,13 @@ class OldRecordsTest {
             converted.replaceFile(Stamp.NONE);
         }
 
-        try (MailStore store = Mail.open(file)) {
+        try (MailStore store = convert(file)) {
             List<Shown> shown = Mail.read(store);
             assertThat(shown).hasSize(5);
             Mail.ack(store, Map.of(shown.get(1).message().stream(), 1L), System.currentTimeMillis());
         }
 
-        try (MailStore store = Mail.open(file)) {
+        try (MailStore store = convert(file)) {
             assertThat(Mail.texts(store)).containsExactly("new 0", "new 1", "new 2");
         }
     }
@@ -139,7 +141,15 @@ class OldRecordsTest {
                 throw e.getTargetException();
             }
         };
-        return Mail.open((Storage)
+        return convert((Storage)
                 Proxy.newProxyInstance(Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, handler));
+    }
+
+    static MailStore convert(Path file) throws StorageFailure {
+        return convert(OneCopyStorage.open(file, Mail.QUOTA, false));
+    }
+
+    private static MailStore convert(Storage file) {
+        return new MailStore(new FileMail(file, new MailConverter()));
     }
 }
