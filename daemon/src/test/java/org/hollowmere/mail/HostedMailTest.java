@@ -20,6 +20,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
@@ -79,6 +81,7 @@ import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.Timeouts;
 import org.hollowmere.upgrade.mail.MailConverter;
@@ -736,15 +739,20 @@ class HostedMailTest extends MailStories {
         network.tap = (from, _, request) -> {
             if (from.equals(caller)) requests.add(parse(request));
         };
+        var _ = store.storage().newestEpoch(); // A router does that as it loads the mailbox.
+        // Two hosts have answered for each page, so all are known by now. The third may be asked at any later time.
+        var pages = new HashSet<Optional<RecordId>>();
+        for (Request it : requests) pages.add(((Request.Scan) it).after());
+        assertThat(pages).hasSizeBetween(1, 2);
 
         assertThat(store(keyed(1, "new"))).containsExactly(SAFE);
-        // Finding the epoch takes up to three rounds of short pages, and the slowest host may be asked after the write.
-        List<Request> asked = List.copyOf(requests);
-        assertThat(asked).filteredOn(Request.Put.class::isInstance).hasSizeLessThanOrEqualTo(6);
-        assertThat(asked)
-                .filteredOn(it -> !(it instanceof Request.Put))
-                .hasSizeLessThanOrEqualTo(9)
-                .allMatch(it -> it instanceof Request.Scan scan && scan.bytes() <= 12 << 10);
+        Map<Boolean, List<Request>> isForTheEpoch = requests.stream()
+                .collect(Collectors.partitioningBy(
+                        it -> it instanceof Request.Scan scan && !scan.bodies() && pages.contains(scan.after())));
+        assertThat(isForTheEpoch.get(true)).hasSizeLessThanOrEqualTo(3 * pages.size());
+        assertThat(isForTheEpoch.get(false))
+                .hasOnlyElementsOfType(Request.Put.class)
+                .hasSizeLessThanOrEqualTo(3);
     }
 
     @Test

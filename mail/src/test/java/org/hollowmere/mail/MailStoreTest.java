@@ -1,10 +1,8 @@
 package org.hollowmere.mail;
 
-import java.util.concurrent.FutureTask;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.hollowmere.mail.box.MailStore.Verdict.DISK_FULL;
 import static org.hollowmere.mail.box.MailStore.Verdict.LATE;
 import static org.hollowmere.mail.box.MailStore.Verdict.SAFE;
@@ -29,6 +27,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.MailStorage;
