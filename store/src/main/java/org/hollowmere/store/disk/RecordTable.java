@@ -196,11 +196,10 @@ final class RecordTable implements Holdings, Closeable {
         return journalBytes > 0 && journalBytes >= Math.min(32 << 20, (free + reserve) / 4);
     }
 
-    /** In a transaction. It takes the place of a lower version. */
+    /** In a transaction. It takes the place of any record with its id. */
     void put(Entry entry) throws IOException {
         assert database.isInTransaction();
         Optional<Row> old = row(entry.id());
-        assert old.isEmpty() || old.get().version() < entry.version() : "a record would go back";
         if (old.isPresent()) erase(old.get());
         // Damage may have taken a record's row, and left the count of chunks that are gone.
         if (entry.chunks().count() > 0 && progress(entry.id()).count > 0)
