@@ -9,7 +9,6 @@ To take one up, apply its difference from its base: `git diff --binary BASE TIP 
 | `957df6f3` | `3d0463f3` | The source's page in a browser's tab, with six model-translated languages, `web FILE`, `testnet up --web`, bridges for thousands of users, and `sdk/web`. Its own journal has the design and what is left, in `decisions/the-sources-web-page.md` | Sending with files stalled in Firefox in one run of four under load, for a reason that is not known. Nobody else has tried to make it leak or lie, and the whole check has not passed on it |
 | `2b115830` | `1bcde5ab` | [A retry budget that success refills](one-admission.md), and a lane that is never taken to be faster than its line | It fails one case of `SteadyLoadTest`, and has not been searched or run on real processes |
 | `ba5998e4` | `791a129a` | [Three more cuts of work under load](doing-less-on-full-cores.md) | One seed of `large-run` failed no message, but another failed 823 and broke promise 4 |
-| `9a03fb7e` | `791a129a` | An event of a scenario that picks the routers of one line, for [a hosting range's outage](../bugs/one-hosting-range.md) | It conflicts with the tree, and its test has never been run |
 | `7aa6aa0e` | `ff2d10b5` | The switches with which the storm's changes and smaller pools were measured | It is only for measuring |
 | `c8334b77` | `07e983e3` | The first version of `Load`, on which two real storms ran | The tree has a later one |
 

@@ -114,6 +114,10 @@ public final class Timeline {
                 .anyMatch(router -> any(router, t - EXCUSED_BEFORE_MS, until, spell -> spell.from >= openedAt));
     }
 
+    public boolean excusesEitherEnd(Transcript conversation, Fate fate) {
+        return excuses(hostOf(conversation.sender()), fate.scheduledAt) || excusesTarget(conversation, fate);
+    }
+
     /** The rule of scenarios/FORMAT.md, for one end of a message that was scheduled at {@code t}. */
     public boolean excuses(int router, long t) {
         return any(router, t - EXCUSED_BEFORE_MS, t + EXCUSED_AFTER_MS, _ -> true);

@@ -58,7 +58,8 @@ final class TunnelFigures {
                 if (counted && life.brokenAt() > life.outOfServiceAt()) lostThoughSound++;
             }
         }
-        out.put("lost", lost.total())
+        out.put("per_router", perRouter(duration))
+                .put("lost", lost.total())
                 .put("lost_with_no_hop_killed", lostThoughSound)
                 .put("retired", retired.total())
                 .put("repair_s_p99", repairs.count() == 0 ? Double.valueOf(0) : repairs.seconds(99))
@@ -66,6 +67,20 @@ final class TunnelFigures {
                 .put("delay_over_random", delayOverRandom())
                 .put("largest_hop_share", largestHopShare());
         repairs.writeSeconds(out.putObject("repair_s"));
+    }
+
+    /** The mean number in service. */
+    private @Nullable Double perRouter(long duration) {
+        long tunnelMillis = 0;
+        for (int owner = 0; owner < timeline.destinations(); owner++) {
+            for (Lifecycle life : checker.tunnels().of(owner)) {
+                long until = Math.min(duration, Math.min(life.outOfServiceAt(), life.orphanedAt()));
+                if (life.inServiceAt() < until) tunnelMillis += Math.max(0, until - Math.max(0, life.inServiceAt()));
+            }
+        }
+        long routerMillis = 0;
+        for (long t = 0; t < duration; t += 1000) routerMillis += timeline.upAt(t) * Math.min(1000, duration - t);
+        return Ratio.of(tunnelMillis, routerMillis);
     }
 
     private Series counting(Kind kind, String field, Enum<?> word) {

@@ -86,7 +86,7 @@ final class WaitFigures {
         long t = fate.scheduledAt();
         long wait = Distribution.between(t, fate.deliveredAt());
         if (wait != NEVER) confirmedBytes.add(fate.size());
-        if (excuses(conversation.sender(), fate) || timeline.excusesTarget(conversation, fate)) {
+        if (timeline.excusesEitherEnd(conversation, fate)) {
             excused.add(t, 1);
             if (wait == NEVER) count(excusedReasons, fate);
             return;

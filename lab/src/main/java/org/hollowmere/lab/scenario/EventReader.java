@@ -30,6 +30,8 @@ final class EventReader {
         BETRAY
     }
 
+    private static final String LINE = "line:";
+
     private final List<String> regions;
     private final List<String> lines;
     private final List<Event> events = new ArrayList<>();
@@ -135,16 +137,18 @@ final class EventReader {
             case "hot_hosts" -> Who.HOT_HOSTS;
             case "hot_floodfills" -> Who.HOT_FLOODFILLS;
             case "sleepers" -> Who.SLEEPERS;
-            default -> Who.REGION;
+            default -> name.startsWith(LINE) ? Who.LINE : Who.REGION;
         };
-        if (who == Who.REGION && !regions.contains(name)) {
+        String line = who == Who.LINE ? name.substring(LINE.length()) : "";
+        if ((who == Who.REGION && !regions.contains(name)) || (who == Who.LINE && !lines.contains(line))) {
             throw in.error(
                     "who",
-                    "must be one of any, floodfills, hot_hosts, hot_floodfills, sleepers, "
-                            + String.join(", ", regions));
+                    "must be one of any, floodfills, hot_hosts, hot_floodfills, sleepers, " + String.join(", ", regions)
+                            + ", " + LINE + String.join(", " + LINE, lines));
         }
         double amount = isCount ? in.whole("count", 0, Integer.MAX_VALUE) : in.share("share");
-        return new Pick(who, regions.indexOf(name), amount, isCount, in.has("over_s") ? in.duration("over_s") : 0);
+        return new Pick(
+                who, regions.indexOf(name), line, amount, isCount, in.has("over_s") ? in.duration("over_s") : 0);
     }
 
     private static Change.Degrade degrade(Fields in) throws BadScenario {

@@ -1,6 +1,7 @@
 package org.hollowmere.lab.scenario;
 
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import org.hollowmere.core.router.RouterConfig;
 
 /**
@@ -10,6 +11,7 @@ import org.hollowmere.core.router.RouterConfig;
  * @param roamEveryMillis infinite if the public address never changes
  * @param packetMicros the computing that each packet costs beyond what it costs a busy relay
  * @param churn the weight when churn picks a router, if the file gives one
+ * @param firstSubnet the number of the first /16 that its routers share, if the file gives one
  * @param published whether its routers' destinations can be looked up, and so be the targets of conversations
  * @param destinations how many each of its routers hosts, if that is not the scenario's figure
  * @param sends the weight of each of its destinations when a conversation picks its sender
@@ -29,6 +31,7 @@ public record Line(
         int cores,
         OptionalDouble churn,
         double perSubnet,
+        OptionalInt firstSubnet,
         Role role,
         boolean published,
         OptionalDouble destinations,

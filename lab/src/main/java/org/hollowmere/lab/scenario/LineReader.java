@@ -5,6 +5,7 @@ import static org.hollowmere.lab.scenario.ScenarioReader.MAX_KBIT;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.lab.scenario.Line.Nat;
@@ -45,6 +46,7 @@ final class LineReader {
                 in.has("cores") ? in.whole("cores", 1, 64) : 1,
                 in.has("churn") ? OptionalDouble.of(in.number("churn", 0, 1000)) : OptionalDouble.empty(),
                 in.number("per_subnet", 1, 10_000, 1),
+                in.has("first_subnet") ? OptionalInt.of(in.whole("first_subnet", 0, 50_000)) : OptionalInt.empty(),
                 role,
                 published,
                 in.has("destinations") || sleeps

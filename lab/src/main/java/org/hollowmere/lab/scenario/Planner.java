@@ -229,6 +229,7 @@ final class Planner {
             case HOT_FLOODFILLS -> false;
             case SLEEPERS -> router.line().sleeps();
             case REGION -> router.region() == pick.region();
+            case LINE -> !router.hot() && router.line().name().equals(pick.line());
         };
     }
 

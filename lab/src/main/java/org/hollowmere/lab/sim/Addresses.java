@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.hollowmere.core.wire.Endpoint;
@@ -53,11 +54,13 @@ final class Addresses {
         }
     }
 
-    /** Each line's subnets: as many as give the wanted mean, taken from the first routers on it. */
+    /** Each line's subnets: as many as give the wanted mean, taken from the first routers on it unless it names them. */
     private static Map<Line, IntArrayList> pools(Plan plan) {
         Map<Line, IntArrayList> pools = new LinkedHashMap<>();
         for (PlannedRouter router : plan.routers().subList(0, plan.scenario().routers())) {
-            pools.computeIfAbsent(router.line(), _ -> new IntArrayList()).add(ownSubnet(router.index()));
+            IntArrayList pool = pools.computeIfAbsent(router.line(), _ -> new IntArrayList());
+            OptionalInt first = router.line().firstSubnet();
+            pool.add(ownSubnet(first.isPresent() ? first.getAsInt() + pool.size() : router.index()));
         }
         pools.forEach((line, pool) -> pool.resize((int) Math.max(1, Math.round(pool.size() / line.perSubnet()))));
         return pools;

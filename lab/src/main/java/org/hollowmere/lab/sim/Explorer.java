@@ -11,11 +11,15 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.hollowmere.lab.check.Checker;
 import org.hollowmere.lab.check.Findings;
 import org.hollowmere.lab.check.Promise;
+import org.hollowmere.lab.check.Timeline;
+import org.hollowmere.lab.check.Transcript;
 import org.hollowmere.lab.history.History;
 import org.hollowmere.lab.history.Kind;
 import org.hollowmere.lab.history.Run;
@@ -26,14 +30,14 @@ import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.Scenario;
 
 /** The fault search: many small random runs side by side, each checked against every promise. */
-record Explorer(boolean standInCrypto, boolean unlisted, boolean slots, boolean loads) {
+record Explorer(boolean standInCrypto, boolean unlisted, boolean slots, boolean loads, boolean ranges) {
     private static final long PROGRESS_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** A restart that takes longer keeps its promise, but shows where the next failure will come from. */
     private static final long NEAR_MISS_MILLIS = 30_000;
 
     Explorer(boolean standInCrypto) {
-        this(standInCrypto, false, false, false);
+        this(standInCrypto, false, false, false, false);
     }
 
     /**
@@ -105,6 +109,7 @@ record Explorer(boolean standInCrypto, boolean unlisted, boolean slots, boolean 
     String replay(long seed, int redrawn) {
         return "./hollowmere sim --explore --seed " + seed + (redrawn == 0 ? "" : " --redrawn " + redrawn)
                 + (unlisted ? " --unlisted" : "") + (slots ? " --slots" : "") + (loads ? " --loads" : "")
+                + (ranges ? " --ranges" : "")
                 + (standInCrypto ? "" : " --crypto real")
                 + " --out out/explore-"
                 + seed;
@@ -112,6 +117,7 @@ record Explorer(boolean standInCrypto, boolean unlisted, boolean slots, boolean 
 
     /** The last is the plan that the seed keeps. */
     List<Scenario> draw(long seed) {
+        if (ranges) return List.of(RandomRanges.draw(seed));
         return loads ? List.of(RandomLoad.draw(seed)) : RandomScenario.drawUntilInScope(seed, slots);
     }
 
@@ -124,8 +130,10 @@ record Explorer(boolean standInCrypto, boolean unlisted, boolean slots, boolean 
     private static Result judge(Plan plan, List<Fault> faults, Checker checker) throws IOException {
         Scenario scenario = plan.scenario();
         Connectivity withNat = Connectivity.withNatTimeouts(scenario, plan.routers(), faults);
-        Checker.Verdict verdict =
-                checker.judge(_ -> {}, (router, t) -> withNat.isIsolated(router, plan.trafficStart() + t));
+        var failed = new LongAdder();
+        Checker.Verdict verdict = checker.judge(
+                conversation -> failed.add(failures(conversation, checker.timeline())),
+                (router, t) -> withNat.isIsolated(router, plan.trafficStart() + t));
         Findings findings = verdict.findings();
         // Full relays must refuse some destinations their tunnels, but that does not explain why most have none.
         boolean refused = RandomScenario.hasFullRelays(scenario)
@@ -134,7 +142,9 @@ record Explorer(boolean standInCrypto, boolean unlisted, boolean slots, boolean 
                 .filter(violation -> violation.promise() != Promise.RESTART)
                 .filter(violation -> violation.promise() != Promise.FORMATION || !refused)
                 .map(violation -> Kind.code(violation.promise()) + ". " + violation.story())
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (RandomRanges.drew(scenario) && failed.sum() > 0)
+            problems.add(failed.sum() + " messages failed between routers that had no fault.");
         List<RestartTiming.Timed> ideal = new RestartTiming(
                         plan, faults, new Connectivity(scenario.seed(), plan.routers(), faults), checker.network())
                 .time(verdict.restarts());
@@ -143,6 +153,13 @@ record Explorer(boolean standInCrypto, boolean unlisted, boolean slots, boolean 
         List<RestartTiming.Timed> behindNat =
                 ideal.stream().filter(restart -> !judged.contains(restart)).toList();
         return new Result(problems, judged, verdict.restarts().size() - ideal.size(), behindNat);
+    }
+
+    private static long failures(Transcript conversation, Timeline timeline) {
+        if (conversation.isToDeadAddress()) return 0;
+        return conversation.messages().stream()
+                .filter(fate -> fate.deliveredAt() == Timeline.NEVER && !timeline.excusesEitherEnd(conversation, fate))
+                .count();
     }
 
     private static List<Result> outcome(Future<List<Result>> results) throws InterruptedException {

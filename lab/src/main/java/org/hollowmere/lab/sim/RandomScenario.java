@@ -66,7 +66,7 @@ final class RandomScenario {
 
     /** Blinded keys change at midnight, so many runs cross it. */
     static Settings settings(Scenario scenario, boolean standInCrypto, boolean unlisted) {
-        boolean unruly = !RandomLoad.drew(scenario);
+        boolean unruly = !RandomLoad.drew(scenario) && !RandomRanges.drew(scenario);
         long beforeMidnight = new SeededRandom(scenario.seed()).stream("start").nextLong(400_000);
         return new Settings(1, standInCrypto, MIDNIGHT.minusMillis(beforeMidnight), unruly, unlisted, false);
     }
@@ -175,8 +175,8 @@ final class RandomScenario {
         line(lines, "home-nat", oneOf(0.0, 0.3), oneOf(1000, 4000), true);
     }
 
-    private static void line(ArrayNode lines, String name, double share, int upKbit, boolean nat) {
-        lines.addObject()
+    static ObjectNode line(ArrayNode lines, String name, double share, int upKbit, boolean nat) {
+        return lines.addObject()
                 .put("name", name)
                 .put("share", share)
                 .put("up_kbit", upKbit)

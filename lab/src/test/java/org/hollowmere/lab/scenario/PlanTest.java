@@ -50,6 +50,19 @@ class PlanTest {
     }
 
     @Test
+    void anEventCanPickAmongTheRoutersOfOneLine() throws BadScenario {
+        Plan plan = Scenarios.plan(
+                "one-hosting-range",
+                "events=[{\"at_s\": 1, \"kind\": \"kill\", \"who\": \"line:home-wired\", \"count\": 10}]");
+
+        assertThat(plan.faults())
+                .filteredOn(fault -> fault.change() instanceof Change.Kill)
+                .hasSize(10)
+                .allMatch(fault ->
+                        plan.routers().get(fault.router()).line().name().equals("home-wired"));
+    }
+
+    @Test
     void churnPicksByTheLinesWeightsAndReplacesLikeWithLike() throws BadScenario {
         Plan plan = Scenarios.plan("real-lines", "routers=4000", "churn_per_hour=3");
         List<Line> left = plan.faults().stream()
