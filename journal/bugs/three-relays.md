@@ -124,3 +124,9 @@ A second reader agrees that it should not be built: the trial above shows how qu
 While four relays were up, owners counted about 590 refused builds a minute. Every path needed the one relay with a line of 1 Mbit/s, which was shedding load, so its tunnels were all due to be replaced,
 and each pool tried again within 3 s. Of 1,547 refusals, 775 were acceptances that said "shedding": an owner that has a working tunnel closes such a one, and only the owner counts that as refused.
 The other 772 were declined for a neighbour's quota, which a relay counts in `builds_refused_unread`. The tunnels in use were kept, and under 1% of messages failed meanwhile. So it is waste, at a bounded rate, and was left.
+
+## Three subnets, however many relays
+
+A path has one hop in each of three subnets, so a relay in one of them has only two others, and every tunnel crosses all three.
+Seed 1 of `one-hosting-range` with 60 routers, a quarter of them floodfills, has 34 servers in one subnet, three homes in the second and one in the third. That one is on every path, and has room for 808 tunnels where 225 addresses need 900.
+501 of 3,188 messages failed there, and the lone relay's own addresses never became ready.

@@ -220,6 +220,7 @@ final class Lookup {
     private long ask(boolean throughCacheNode, boolean mayRepeat) {
         int turn = Math.max(0, asks - hedges);
         RouterInfo replica = candidates.next(this::isReachable, throughCacheNode, mayRepeat);
+        if (replica == null && mayRepeat && unanswered.isEmpty()) tunnelRpc.onNoRoute();
         if (replica == null) return 0;
         RouterInfo cacheNode = throughCacheNode ? drawCacheNode(turn, replica) : replica;
         TunnelRpcClient.TunnelPair pair =

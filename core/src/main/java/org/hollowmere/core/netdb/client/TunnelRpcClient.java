@@ -135,6 +135,10 @@ public final class TunnelRpcClient {
         return tunnels.outbound().stream().anyMatch(conflicts::rulesOut);
     }
 
+    void onNoRoute() {
+        tunnels.onNoRoute();
+    }
+
     boolean hasTunnels() {
         return !tunnels.outbound().isEmpty() && !tunnels.inbound().isEmpty();
     }

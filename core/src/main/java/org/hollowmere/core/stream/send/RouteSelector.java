@@ -277,7 +277,13 @@ final class RouteSelector {
                 }
             }
         }
+        if (bestTunnel == null && hedge == null && obstacle == Obstacle.NO_LEASE && hasLiveLease())
+            env.tunnels().onNoRoute();
         return bestTunnel == null || bestLease == null ? null : route(bestTunnel, bestLease);
+    }
+
+    private boolean hasLiveLease() {
+        return leases.stream().anyMatch(lease -> lease.isLive(env.time()));
     }
 
     /** The routes that bear on the choice of others. Most streams have none. */

@@ -19,11 +19,23 @@ public sealed interface BuildReply {
     int SLOT = SALT + BODY + Crypto.TAG;
     int SIZE = Onion.HOPS * SLOT;
 
-    /**
-     * The lease id and 0-RTT key matter only from a gateway. A relay that is {@code shedding} load prefers not to be
-     * used.
-     */
-    record Accepted(byte[] ephemeral, long leaseId, ZeroRttKey zeroRttKey, boolean shedding) implements BuildReply {}
+    /** How gladly a relay has accepted. */
+    enum Room {
+        AMPLE(0),
+        /** What is left is for pools that have no other tunnel. */
+        SCARCE(5),
+        /** It is shedding load, and prefers not to be used. */
+        SHEDDING(4);
+
+        private final int kind;
+
+        Room(int kind) {
+            this.kind = kind;
+        }
+    }
+
+    /** The lease id and 0-RTT key matter only from a gateway. */
+    record Accepted(byte[] ephemeral, long leaseId, ZeroRttKey zeroRttKey, Room room) implements BuildReply {}
 
     record Refused(BuildRefusal why, int retryAfterSeconds) implements BuildReply {}
 
@@ -35,8 +47,8 @@ public sealed interface BuildReply {
     default byte[] wrap(Crypto crypto, RandomGenerator random, byte[] buildKey, byte[] further) {
         var out = new WireWriter(SIZE).bytes(Bytes.random(random, SALT));
         switch (this) {
-            case Accepted(byte[] ephemeral, long leaseId, ZeroRttKey zeroRttKey, boolean shedding) ->
-                out.u8(shedding ? 4 : 0).bytes(ephemeral).i64(leaseId).bytes(zeroRttKey.reveal());
+            case Accepted(byte[] ephemeral, long leaseId, ZeroRttKey zeroRttKey, Room room) ->
+                out.u8(room.kind).bytes(ephemeral).i64(leaseId).bytes(zeroRttKey.reveal());
             case Refused(BuildRefusal why, int retryAfterSeconds) ->
                 out.u8(1).u8(why.ordinal()).u16(retryAfterSeconds);
             case NextDeclined _ -> out.u8(2);
@@ -58,8 +70,11 @@ public sealed interface BuildReply {
         crypto.xorKeystream(key, 2, message, SLOT, SIZE - SLOT);
         System.arraycopy(message, SLOT, message, 0, SIZE - SLOT);
         int kind = in.u8();
+        for (Room room : Room.values()) {
+            if (kind == room.kind)
+                return new Accepted(in.bytes(Crypto.KEY), in.i64(), new ZeroRttKey(in.bytes(Crypto.KEY)), room);
+        }
         return switch (kind) {
-            case 0, 4 -> new Accepted(in.bytes(Crypto.KEY), in.i64(), new ZeroRttKey(in.bytes(Crypto.KEY)), kind == 4);
             case 1 -> new Refused(in.oneOf(BuildRefusal.values()), in.u16());
             case 2 -> new NextDeclined();
             case 3 -> new NextUnreachable();

@@ -47,6 +47,11 @@ public final class Circuit {
         default boolean isStranded() {
             return false;
         }
+
+        /** Whether it can do without this circuit, and so leaves the last of a relay's room to others. */
+        default boolean isSpare(Circuit circuit) {
+            return false;
+        }
     }
 
     /** The tunnel that uses this circuit. */
@@ -247,11 +252,16 @@ public final class Circuit {
                     onNotAccepted(hop, answer);
                     return;
                 }
-                if (accepted.shedding() && !builder.isStranded()) {
+                if (accepted.room() == BuildReply.Room.SCARCE && builder.isSpare(this)) {
+                    onNearlyFull(hop);
+                    return;
+                }
+                boolean shedding = accepted.room() == BuildReply.Room.SHEDDING;
+                if (shedding && !builder.isStranded()) {
                     onRefused(hop, BAN_SHEDDING_MILLIS);
                     return;
                 }
-                if (accepted.shedding()) ban(hop, BAN_SHEDDING_MILLIS);
+                if (shedding) ban(hop, BAN_SHEDDING_MILLIS);
                 byte[] shared = crypto.agree(secrets.get(hop), accepted.ephemeral());
                 ciphers.add(new HopCipher(crypto, buildKeys.get(hop), shared, rateClass));
                 farEnd = accepted;
@@ -294,6 +304,13 @@ public final class Circuit {
     private void onDeclined(int hop) {
         foundNoRoom = true;
         onRefused(hop, BAN_DECLINED_MILLIS);
+    }
+
+    /** The hop did not refuse, so a guard keeps its place, and no reserve is drawn. */
+    private void onNearlyFull(int hop) {
+        foundNoRoom = true;
+        if (hop > 0) ban(hop, BAN_DECLINED_MILLIS);
+        fail(TunnelObserver.BuildResult.REFUSED);
     }
 
     private void onRefused(int hop, long millis) {

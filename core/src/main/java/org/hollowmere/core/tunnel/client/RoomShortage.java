@@ -11,7 +11,7 @@ final class RoomShortage {
     /** A few hostile relays are seldom on so many paths in a row. */
     private static final int REFUSALS = 6;
 
-    private static final long LASTS_MILLIS = 180_000;
+    static final long LASTS_MILLIS = 180_000;
 
     private final Environment env;
     private long endsAt = Long.MIN_VALUE;

@@ -35,6 +35,17 @@ public interface Tunnels {
      */
     void request(RouteRequest request);
 
+    /**
+     * No tunnel may be used with any lease of a peer, or any floodfill for a record. That can happen with one tunnel each
+     * way, so the pool keeps two for a while, even where relays are full.
+     */
+    default void onNoRoute() {}
+
+    /** Whether there is no tunnel in some direction, and relays keep refusing one. */
+    default boolean isStarved() {
+        return false;
+    }
+
     CongestionState load();
 
     /**

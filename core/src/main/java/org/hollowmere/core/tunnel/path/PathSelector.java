@@ -43,6 +43,9 @@ public final class PathSelector {
     /** Two tunnels in one direction need different far ends, and one may be the peer's. */
     private static final int MIN_OTHER_FAR_ENDS = 3;
 
+    /** Below that of any relay in the role that is not banned. */
+    private static final double WEIGHT_OUT_OF_ROLE = 1e-10;
+
     @FunctionalInterface
     public interface Preference {
         double LAST_RESORT = 1e-6;
@@ -253,7 +256,8 @@ public final class PathSelector {
                 double reliability = reputation.weight(id);
                 weights[i] = Math.clamp(member.upKbit(), 1, reliability < 1 ? cap : wideCap)
                         * reliability
-                        * preference.weight(member.contact(), role);
+                        * preference.weight(member.contact(), role)
+                        * (roles.isLastResort(member.contact(), role) ? WEIGHT_OUT_OF_ROLE : 1);
                 heaviest = Math.max(heaviest, weights[i]);
                 sum += weights[i];
             }

@@ -80,6 +80,9 @@ public final class RelayRoles {
     /** True for a relay that is one of only two that are no far ends. It has no other middle hop. */
     private boolean farEndsAreMiddles;
 
+    /** True among four or five subnets, where one relay at home may otherwise have to be on every path. */
+    private boolean farEndsAreLastMiddles;
+
     /** Empty while the bounds are the usual ones: a network that large has guards enough without its floodfills. */
     private Set<RouterId> possibleGuards = Set.of();
 
@@ -143,6 +146,7 @@ public final class RelayRoles {
         farEndsFrom = boundLeaving(positions, withMargin, inRole);
         widenNarrowRoles(capacities);
         scarce = count < SCARCE_BELOW;
+        farEndsAreLastMiddles = scarce && count > Onion.HOPS;
         farEndsAreMiddles = capacities.headMap(farEndsFrom).size() == 2
                 && relays.self()
                         .filter(self -> position(self.contact()) < farEndsFrom)
@@ -183,9 +187,14 @@ public final class RelayRoles {
     public boolean allow(Contact relay, Role role) {
         return switch (role) {
             case GUARD -> position(relay) < guardsBelow;
-            case MIDDLE -> position(relay) < farEndsFrom || farEndsAreMiddles;
+            case MIDDLE -> position(relay) < farEndsFrom || farEndsAreMiddles || farEndsAreLastMiddles;
             case FAR_END -> position(relay) >= farEndsFrom;
         };
+    }
+
+    /** Whether it is a far end that should be a middle hop only when the others have refused. */
+    boolean isLastResort(Contact relay, Role role) {
+        return role == Role.MIDDLE && position(relay) >= farEndsFrom && !farEndsAreMiddles;
     }
 
     /** Also true of the upper half of the margin, since another router may list other relays, or keep an older path. */

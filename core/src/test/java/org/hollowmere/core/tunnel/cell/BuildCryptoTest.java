@@ -129,7 +129,8 @@ class BuildCryptoTest {
     }
 
     private BuildReply.Accepted accepted() {
-        return new BuildReply.Accepted(key(), random.nextLong(), new ZeroRttKey(key()), random.nextBoolean());
+        return new BuildReply.Accepted(
+                key(), random.nextLong(), new ZeroRttKey(key()), BuildReply.Room.values()[random.nextInt(3)]);
     }
 
     private BuildRequest open(int hop, byte[] message) throws Malformed {

@@ -86,7 +86,7 @@ class TunnelVectorsTest {
                     crypto.agreementPublic(hop.hopSecret),
                     vectors.id(hop.name + " lease id"),
                     Objects.requireNonNull(hop.contact.zeroRttKey()),
-                    false));
+                    BuildReply.Room.AMPLE));
             vectors.willDraw(hop.name + " salt", BuildReply.SALT);
             message = vectors.hex(
                     "answer from " + hop.name,
@@ -106,7 +106,8 @@ class TunnelVectorsTest {
         reply(
                 "shedding",
                 buildKey,
-                new BuildReply.Accepted(crypto.agreementPublic(guard.hopSecret), 1, zeroRttKey, true));
+                new BuildReply.Accepted(
+                        crypto.agreementPublic(guard.hopSecret), 1, zeroRttKey, BuildReply.Room.SHEDDING));
     }
 
     private void reply(String name, byte[] buildKey, BuildReply reply) throws Malformed {

@@ -19,6 +19,7 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -139,6 +140,17 @@ class RelayRolesTest {
                 .map(relay -> slowed.contains(relay) ? new Entry(relay.contact(), 1_000) : relay)
                 .toList();
         assertThat(having(Role.MIDDLE, rolesAmong(all), all)).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "4, 2", "5, 2", "6, 0", "30, 0"})
+    void onlyAmongFourOrFiveAreFarEndsTheLastResortForMiddleHops(int subnets, int lastResorts) {
+        List<Entry> all = relays(subnets);
+        RelayRoles roles = rolesAmong(all);
+        assertThat(having(Role.MIDDLE, roles, all))
+                .filteredOn(relay -> roles.allow(relay.contact(), Role.FAR_END))
+                .hasSize(lastResorts)
+                .allMatch(relay -> roles.isLastResort(relay.contact(), Role.MIDDLE));
     }
 
     @Test

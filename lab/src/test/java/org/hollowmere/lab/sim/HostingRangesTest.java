@@ -1,0 +1,40 @@
+package org.hollowmere.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.hollowmere.lab.scenario.Scenario;
+import org.hollowmere.lab.scenario.Scenarios;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Tag("slow")
+class HostingRangesTest {
+    private final Explorer explorer = new Explorer(true);
+
+    /** Seeds 2 and 17 leave a single tunnel with no route, and in 21 one range hosts most addresses. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 17, 21, 31})
+    void everyMessageArrivesWhereRelaysHaveRoomForOneTunnelEachWay(long seed) throws Exception {
+        assertThat(explorer.run(RandomRanges.draw(seed)).problems()).isEmpty();
+    }
+
+    /** The relays span four subnets, and one of the two that are no far ends has a single relay. */
+    @Test
+    void noRelayAtHomeHasToBeOnEveryPath() throws Exception {
+        Scenario scenario = Scenarios.read("one-hosting-range", "routers=60", "floodfill_share=0.25", "seed=2");
+
+        assertThat(explorer.run(scenario).problems()).isEmpty();
+    }
+
+    @Test
+    void theSearchDrawsCalmRangesAndBothKindsOfOutage() {
+        assertThat(LongStream.range(0, 30)
+                        .mapToObj(seed -> RandomRanges.draw(seed).json()))
+                .anyMatch(json -> json.contains("partition"))
+                .anyMatch(json -> json.contains("kill"))
+                .anyMatch(json -> !json.contains("line:range"));
+    }
+}
