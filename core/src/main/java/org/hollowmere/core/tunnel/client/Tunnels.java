@@ -41,7 +41,7 @@ public interface Tunnels {
      */
     default void onNoRoute() {}
 
-    /** Whether there is no tunnel in some direction, and relays keep refusing one. */
+    /** Whether there is no tunnel in some direction, and a relay has refused one. */
     default boolean isStarved() {
         return false;
     }
