@@ -152,7 +152,7 @@ def main() -> None:
         page.press("main form button")
         page.expect("Time left")
         page.look("source-waiting")
-        page.press("summary")
+        page.press("main summary")
         page.press("#now")
         page.expect("The Testnet Courier")
     with journalist() as page:

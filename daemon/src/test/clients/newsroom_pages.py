@@ -64,7 +64,7 @@ def make_files_with_comments():
 
 
 def begin(page):
-    page.press("summary")
+    page.press("main summary")
     page.look("source-start")
     page.type("#invitation", invitation[:-3])
     page.press("main form button")
@@ -257,7 +257,7 @@ def finish_upload(phrase, files):
         page.wait(lambda: not page.find("#problem").is_displayed() and "One moment" not in page.text())
         others_watch_the_upload(page)
         page.expect("Two of the newsroom’s servers have confirmed it")
-        assert re.search(r"file-1.png .*file-2.pdf .*file-3.xlsx .*file-4.bin \(9.0 MB\)", page.text()), page.text()
+        assert re.search(r"file-1.png .*file-2.pdf .*file-3.xlsx .*file-4.bin \(9.0 MB, not cleaned\)", page.text()), page.text()
         assert "You began to send" not in page.text()
         page.look("source-receipt")
         page.quit()

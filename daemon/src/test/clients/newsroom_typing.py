@@ -30,7 +30,7 @@ def keeps_the_bridge(page: Page) -> None:
     first = page.browser.current_window_handle
     older = new_tab(page, page.url)
     page.browser.switch_to.window(first)
-    page.press("summary")
+    page.press("main summary")
     page.type("#bridges", CARD)
     page.wait(lambda: CARD in served(page))
     page.browser.refresh()
@@ -54,7 +54,7 @@ def answers_an_early_continue(page: Page) -> None:
     page.press("#call")
     page.expect("The wait is not over yet")
     page.look("source-too-early")
-    page.press("summary")
+    page.press("main summary")
     page.press("#now")
     page.expect("The Testnet Courier")
 

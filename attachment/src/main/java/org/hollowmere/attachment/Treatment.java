@@ -8,7 +8,9 @@ public enum Treatment {
     /** A copy without the file's metadata. */
     CLEANED("file_mark_cleaned"),
     /** Such a copy, which its owner sent although it still has hidden content, a name or a part that could not be checked. */
-    PARTLY_CLEANED("file_mark_partly_cleaned");
+    PARTLY_CLEANED("file_mark_partly_cleaned"),
+    /** The original of a file that was held back, because it could not be cleaned. */
+    NOT_CLEANED("file_mark_not_cleaned");
 
     private final String key;
 

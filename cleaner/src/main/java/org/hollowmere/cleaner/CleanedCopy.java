@@ -1,71 +1,20 @@
 package org.hollowmere.cleaner;
 
-import java.io.DataInputStream;
-import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import org.hollowmere.attachment.Attachment;
 import org.hollowmere.attachment.FileNames;
-import org.hollowmere.attachment.Treatment;
-import org.hollowmere.cleaner.formats.Report;
-import org.hollowmere.cleaner.formats.Verdict;
 
-/** A cleaned file. It is in this process's memory, outside the heap, so it goes however the program ends. */
-public final class CleanedCopy implements Attachment {
-    private static final int PIECE = 64 << 10;
-
-    private final Arena arena = Arena.ofShared();
-    private final MemorySegment bytes;
-    private final String ending;
-    private volatile Treatment treatment;
-
-    CleanedCopy(Report.Listed listed, Verdict verdict) {
-        bytes = arena.allocate(listed.length());
-        ending = listed.ending();
-        treatment = verdict == Verdict.CLEANED ? Treatment.CLEANED : Treatment.PARTLY_CLEANED;
-    }
-
+/** A cleaned file, which is only in memory. */
+public interface CleanedCopy extends Attachment {
     @Override
-    public String name() {
-        return FileNames.neutral(1, ending);
+    default String name() {
+        return FileNames.neutral(1, ending());
     }
 
-    @Override
-    public Treatment treatment() {
-        return treatment;
-    }
-
-    @Override
-    public long length() {
-        return bytes.byteSize();
-    }
-
-    @Override
-    public synchronized byte[] read(long offset, int count) throws IOException {
-        if (!arena.scope().isAlive()) throw new IOException("the file is no longer attached");
-        return bytes.asSlice(offset, count).toArray(ValueLayout.JAVA_BYTE);
-    }
+    String ending();
 
     /** It has turned out to have a name that was removed from another file. */
-    void onNameFound() {
-        treatment = Treatment.PARTLY_CLEANED;
-    }
+    void onNameFound();
 
-    String ending() {
-        return ending;
-    }
-
-    void fill(DataInputStream from) throws IOException {
-        byte[] piece = new byte[PIECE];
-        for (long at = 0; at < length(); at += PIECE) {
-            int count = (int) Math.min(PIECE, length() - at);
-            from.readFully(piece, 0, count);
-            MemorySegment.copy(piece, 0, bytes, ValueLayout.JAVA_BYTE, at, count);
-        }
-    }
-
-    synchronized void close() {
-        if (arena.scope().isAlive()) arena.close();
-    }
+    /** Frees it. */
+    void close();
 }

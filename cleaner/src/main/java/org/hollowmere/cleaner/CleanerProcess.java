@@ -81,15 +81,15 @@ final class CleanerProcess implements AutoCloseable {
     }
 
     Screening answer(Format format, FileVersion version) {
-        var copies = new ArrayList<CleanedCopy>();
+        var copies = new ArrayList<OffHeapCopy>();
         try {
             var output = new DataInputStream(process.getInputStream());
             Report report = report();
             for (Report.Listed listed : report.copies()) {
-                copies.add(new CleanedCopy(listed, report.verdict()));
+                copies.add(new OffHeapCopy(listed, report.verdict()));
                 copies.getLast().fill(output);
             }
-            return new Screening(report, version, copies);
+            return new Screening(report, version, List.copyOf(copies));
         } catch (IOException | IllegalArgumentException _) {
             copies.forEach(CleanedCopy::close);
             return new Screening(

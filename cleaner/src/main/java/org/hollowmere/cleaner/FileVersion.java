@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.hollowmere.attachment.Attachment;
 import org.hollowmere.attachment.FileChanged;
+import org.hollowmere.attachment.Treatment;
 import org.hollowmere.cleaner.formats.Format;
 
 /**
@@ -19,7 +20,7 @@ public final class FileVersion {
     private final int[] sums;
     private int blocks;
 
-    FileVersion(long length) {
+    public FileVersion(long length) {
         this.length = length;
         sums = new int[(int) Math.ceilDiv(length, BLOCK)];
     }
@@ -29,7 +30,7 @@ public final class FileVersion {
     }
 
     /** Reads and notes the next few blocks. It returns none at the end, and fails if that is not where it should be. */
-    byte[] readNext(InputStream content) throws IOException {
+    public byte[] readNext(InputStream content) throws IOException {
         byte[] bytes = new byte[(int) Math.clamp(length - (long) blocks * BLOCK, 0, Format.PREFIX_LENGTH)];
         if (content.readNBytes(bytes, 0, bytes.length) < bytes.length || (bytes.length == 0 && content.read() >= 0)) {
             throw new FileChanged();
@@ -39,11 +40,16 @@ public final class FileVersion {
     }
 
     /** The same file, which gives bytes of this version or fails. */
-    Attachment guard(Attachment file) {
+    Attachment guard(Attachment file, Treatment treatment) {
         return new Attachment() {
             @Override
             public String name() {
                 return file.name();
+            }
+
+            @Override
+            public Treatment treatment() {
+                return treatment;
             }
 
             @Override

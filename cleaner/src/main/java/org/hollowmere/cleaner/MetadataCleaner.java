@@ -15,11 +15,11 @@ import org.hollowmere.cleaner.formats.NameSearch;
 import org.hollowmere.cleaner.formats.Report;
 import org.hollowmere.cleaner.formats.Verdict;
 
-/** Reads a file once, from start to end, and says what can be sent of it. Closing it stops any work that is under way. */
-public final class MetadataCleaner implements AutoCloseable {
+/** The program's {@link Screener}, which cleans each file in a process of its own. */
+public final class MetadataCleaner implements Screener {
     private final Set<CleanerProcess> running = ConcurrentHashMap.newKeySet();
 
-    /** It fails only if the file cannot be read, or has another length. */
+    @Override
     public Screening screen(long length, InputStream content) throws IOException {
         return read(length, content, true);
     }
@@ -29,10 +29,7 @@ public final class MetadataCleaner implements AutoCloseable {
         return read(length, content, false);
     }
 
-    /**
-     * Searches what is about to be {@code sent} of a file for the names that were removed from the others. If it has any that
-     * its owner has not been told of, the result takes the place of {@code file}, and awaits consent.
-     */
+    @Override
     public Optional<Screening> checkAgainst(List<Screening> all, Screening file, Attachment sent) throws IOException {
         var names = new LinkedHashSet<String>();
         for (Screening other : all) names.addAll(NameSearch.namesIn(other.findings()));

@@ -6,6 +6,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hollowmere.attachment.Attachment;
 import org.hollowmere.attachment.FileNames;
+import org.hollowmere.attachment.Treatment;
 import org.hollowmere.cleaner.formats.Finding;
 import org.hollowmere.cleaner.formats.Report;
 import org.hollowmere.cleaner.formats.Verdict;
@@ -22,7 +23,7 @@ public record Screening(Report report, FileVersion version, List<CleanedCopy> co
         implements AutoCloseable {
     private static final int MAX_EXAMPLES = 3;
 
-    Screening(Report report, FileVersion version, List<CleanedCopy> copies) {
+    public Screening(Report report, FileVersion version, List<CleanedCopy> copies) {
         this(report, version, copies, List.of());
     }
 
@@ -81,7 +82,8 @@ public record Screening(Report report, FileVersion version, List<CleanedCopy> co
     public Attachment toSend(Attachment original, int number, boolean insisted, boolean ownName) {
         assert insisted || !isHeldBack() || verdict().awaitsConsent();
         if (insisted || copies.isEmpty()) {
-            return version.guard(original).named(ownName ? original.name() : neutralName(number, true));
+            Treatment treatment = isHeldBack() ? Treatment.NOT_CLEANED : Treatment.UNTOUCHED;
+            return version.guard(original, treatment).named(ownName ? original.name() : neutralName(number, true));
         }
         if (!ownName) return copies.getFirst().named(neutralName(number, false));
         CleanedCopy copy = copies.getLast();

@@ -24,11 +24,20 @@ import org.jspecify.annotations.Nullable;
  * must repeat it: nulls within it are kept, and so are the digits of its numbers.
  */
 public final class Json {
-    private static final JsonFactory FACTORY = factory(StreamReadConstraints.builder());
+    /** Apart, so that code which only makes objects, as the web page does, needs no Jackson. */
+    private static final class Factories {
+        static final JsonFactory ANY = factory(StreamReadConstraints.builder());
 
-    /** A parsed token takes dozens of bytes, and a factory remembers thousands of the names that it has read. */
-    private static final JsonFactory REQUESTS =
-            factory(StreamReadConstraints.builder().maxTokenCount(1024).maxNameLength(256));
+        /** A parsed token takes dozens of bytes, and a factory remembers thousands of the names that it has read. */
+        static final JsonFactory REQUESTS =
+                factory(StreamReadConstraints.builder().maxTokenCount(1024).maxNameLength(256));
+
+        private static JsonFactory factory(StreamReadConstraints.Builder limits) {
+            return JsonFactory.builder()
+                    .streamReadConstraints(limits.maxNestingDepth(16).build())
+                    .build();
+        }
+    }
 
     /** A value that is ready to be written. It takes far less memory than its maps and lists would. */
     public static final class Encoded {
@@ -60,24 +69,18 @@ public final class Json {
 
     /** Reads one object. If that fails, {@code fields} has those that came before the mistake. */
     public static void read(byte[] bytes, int offset, int length, Map<String, Object> fields) throws IOException {
-        readObject(FACTORY.createParser(bytes, offset, length), fields);
+        readObject(Factories.ANY.createParser(bytes, offset, length), fields);
     }
 
     /** As {@link #read}, within the limits that a router sets to a request. */
     public static void readRequest(byte[] bytes, int offset, int length, Map<String, Object> fields)
             throws IOException {
-        readObject(REQUESTS.createParser(bytes, offset, length), fields);
+        readObject(Factories.REQUESTS.createParser(bytes, offset, length), fields);
     }
 
     /** The object and a newline. */
     public static byte[] line(Map<String, ?> object) {
         return toLine(object);
-    }
-
-    private static JsonFactory factory(StreamReadConstraints.Builder limits) {
-        return JsonFactory.builder()
-                .streamReadConstraints(limits.maxNestingDepth(16).build())
-                .build();
     }
 
     private static void readObject(JsonParser in, Map<String, Object> fields) throws IOException {
@@ -90,7 +93,7 @@ public final class Json {
 
     private static byte[] toLine(Object value) {
         var bytes = new ByteArrayOutputStream(128);
-        try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
+        try (JsonGenerator out = Factories.ANY.createGenerator(bytes)) {
             write(value, out);
             out.writeRaw('\n');
         } catch (IOException e) {

@@ -33,6 +33,7 @@ import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.node.UdpSocket;
 import org.hollowmere.node.bridge.BridgeCard;
+import org.hollowmere.node.bridge.BridgeLimits;
 import org.hollowmere.node.bridge.BridgeServer;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.protocol.Response;
@@ -158,7 +159,7 @@ class PagesTest {
         try (var relays = new LoopbackRelays(8);
                 var site = new LocalSite(0, new SourcePages(relays.cards(0, 1, 2), "", anHour))) {
             String connect = "invitation?invitation=" + invitation.link() + "&bridges=";
-            try (var bridge = new BridgeServer(loopback, null, secret, Internet.TESTNET, 100_000)) {
+            try (var bridge = new BridgeServer(loopback, null, secret, Internet.TESTNET, BridgeLimits.of(100_000))) {
                 String at = "http://127.0.0.1:" + bridge.address().getPort();
                 String card = BridgeCard.of(
                                 crypto.agreementPublic(secret), at, List.of(UdpSocket.endpointOf(loopback)), "")

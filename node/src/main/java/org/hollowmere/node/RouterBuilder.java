@@ -18,7 +18,7 @@ public final class RouterBuilder {
     private @Nullable Seed identity;
     private List<RouterInfo> cards = List.of();
     private byte[] savedPeers = new byte[0];
-    private long memoryBytes = Runtime.getRuntime().maxMemory();
+    private long memoryBytes = Machine.linked().heapBytes();
     private Harness harness = Harness.NONE;
 
     /** The router's thread takes {@code crypto} over. */

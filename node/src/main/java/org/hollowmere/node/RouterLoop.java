@@ -3,7 +3,6 @@ package org.hollowmere.node;
 import java.io.IOException;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
@@ -13,7 +12,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.hollowmere.core.link.PacketSink;
@@ -56,14 +54,15 @@ public final class RouterLoop implements Executor, Reactor {
     /** At most one batch, since no other is read until it is empty. */
     private final Queue<Unread> unread = new ArrayDeque<>();
 
-    private final Selector selector = Selector.open();
+    private final Machine machine = Machine.linked();
+    private final Poller poller = machine.openPoller();
     private final Timers timers = new Timers(Deadline.monotonicClock());
     private final LagMeter lag = new LagMeter(timers.now());
     private final LagMeter coreWait = new LagMeter(timers.now());
     // Bounded by its callers: each has a fixed number of tasks outstanding.
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-    private final Consumer<SelectionKey> serve = this::serve;
+    private final Runnable beginTurn = this::beginTurn;
     private final Transport.DeferredSink receiveDeferred = this::receiveDeferred;
     private final PacketSink onPacket = this::onPacket;
     private final Transport transport;
@@ -97,7 +96,7 @@ public final class RouterLoop implements Executor, Reactor {
         this.harness = harness;
         wallClock = harness.wallClock();
         RouterSetup given = setup.apply(harness.outgoing(transport, this)).withCarrier(transport);
-        router = Router.start(given.withWorkers(new CryptoThreads(this)), timers.now(), wallClock);
+        router = Router.start(given.withWorkers(machine.cryptoWorkers(this)), timers.now(), wallClock);
         destinations = new Destinations(router::open, due -> deadline(due).hasPassed());
         whileOnline = new OnlineClock(this, router.sleep(), this::work);
         incoming = harness.incoming(router::receive, this);
@@ -111,7 +110,7 @@ public final class RouterLoop implements Executor, Reactor {
     /** Ends the loop after this iteration, and closes every registered channel. */
     public void stop() {
         running = false;
-        selector.wakeup();
+        poller.wake();
     }
 
     /** Completes when the loop has ended; exceptionally, if something threw. Every channel is closed by then. */
@@ -123,7 +122,7 @@ public final class RouterLoop implements Executor, Reactor {
     @Override
     public void execute(Runnable task) {
         tasks.add(task);
-        selector.wakeup();
+        poller.wake();
     }
 
     /** The result fails if the loop ends before the task has run to its end. */
@@ -190,7 +189,7 @@ public final class RouterLoop implements Executor, Reactor {
     /** Makes the channel non-blocking, and serves it on this thread until it is closed. */
     @Override
     public SelectionKey register(SelectableChannel channel, int interest, Handler handler) throws IOException {
-        return channel.configureBlocking(false).register(selector, interest, handler);
+        return poller.register(channel, interest, handler);
     }
 
     /** See {@link Transport#endpoint}. Any thread may ask. */
@@ -209,13 +208,9 @@ public final class RouterLoop implements Executor, Reactor {
     }
 
     private void run() {
-        try (selector;
-                transport) {
-            try {
-                for (long due = now(); running; ) due = turn(due);
-            } finally {
-                selector.keys().forEach(RouterLoop::closeChannel);
-            }
+        try (transport;
+                poller) {
+            for (long due = now(); running; ) due = turn(due);
         } catch (IOException | RuntimeException | Error e) {
             stopped.completeExceptionally(e);
         }
@@ -225,8 +220,7 @@ public final class RouterLoop implements Executor, Reactor {
     private long turn(long due) throws IOException {
         long wait = tasks.isEmpty() && unread.isEmpty() && !deferredLeft ? due - Deadline.monotonicClock() : 0;
         inTurn = false;
-        if (wait > 0) selector.select(serve, wait);
-        else selector.selectNow(serve);
+        poller.poll(wait, beginTurn);
         beginTurn();
         readWhatWasLeft();
         if (lag.sample(due, now())) router.reportLag(lag.take(now()));
@@ -269,23 +263,6 @@ public final class RouterLoop implements Executor, Reactor {
             long ownDue = Math.min(timers.run(), whileOnline.run());
             if (!workedSinceFinish) return Math.min(routerDue, ownDue);
             router.advance(now(), wallClock);
-        }
-    }
-
-    private void serve(SelectionKey key) {
-        beginTurn();
-        try {
-            if (key.isValid()) ((Handler) key.attachment()).onReady(key);
-        } catch (IOException _) {
-            closeChannel(key);
-        }
-    }
-
-    private static void closeChannel(SelectionKey key) {
-        try {
-            key.channel().close();
-        } catch (IOException _) {
-            key.cancel();
         }
     }
 

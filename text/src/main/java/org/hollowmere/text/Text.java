@@ -8,23 +8,22 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.FormatStyle;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.ResourceBundle;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Every word that sources and journalists are shown, from the property files beside this class or their translations. */
 public final class Text {
-    private static final Map<String, String> TEXTS = Stream.of("text", "cleaning")
-            .map(name -> ResourceBundle.getBundle(Text.class.getPackageName() + "." + name, UserLocale.language()))
-            .flatMap(bundle -> bundle.keySet().stream().map(key -> Map.entry(key, bundle.getString(key))))
-            .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+    private static final Map<Language, Map<String, String>> LOADED = new ConcurrentHashMap<>();
 
     private Text() {}
 
     public static String of(String key, Object... arguments) {
-        return String.format(Locale.ROOT, requireNonNull(TEXTS.get(key), key), arguments);
+        return String.format(Locale.ROOT, requireNonNull(all().get(key), key), arguments);
     }
 
     /** From the keys {@code problem_KEY} and {@code problem_KEY_hint}. */
@@ -34,9 +33,9 @@ public final class Text {
 
     /** A hint that speaks of options or commands has other words for a page, under {@code page_problem_KEY_hint}. */
     public static String hintForPage(Problem problem) {
-        return TEXTS.keySet().stream()
-                .filter(key -> key.endsWith("_hint") && TEXTS.containsKey("page_" + key))
-                .filter(key -> problem.hint().equals(TEXTS.get(key)))
+        return all().keySet().stream()
+                .filter(key -> key.endsWith("_hint") && all().containsKey("page_" + key))
+                .filter(key -> problem.hint().equals(all().get(key)))
                 .findFirst()
                 .map(key -> of("page_" + key))
                 .orElse(problem.hint());
@@ -44,7 +43,7 @@ public final class Text {
 
     /** For templates. */
     public static Map<String, String> all() {
-        return TEXTS;
+        return LOADED.computeIfAbsent(Language.current(), Text::load);
     }
 
     /** A stranger's text, without what could drive a terminal or reorder what follows it. */
@@ -72,12 +71,31 @@ public final class Text {
 
     public static String day(int day) {
         return LocalDate.ofEpochDay(day)
-                .format(DateTimeFormatter.ofLocalizedDate(FormatStyle.LONG).withLocale(UserLocale.dates()));
+                .format(DateTimeFormatter.ofLocalizedDate(FormatStyle.LONG).withLocale(dates()));
     }
 
     public static String time(long unixSeconds) {
         return DateTimeFormatter.ofLocalizedDateTime(FormatStyle.MEDIUM, FormatStyle.SHORT)
-                .withLocale(UserLocale.dates())
+                .withLocale(dates())
                 .format(Instant.ofEpochSecond(unixSeconds).atZone(ZoneId.systemDefault()));
+    }
+
+    /** A sentence that has not been translated stays in English. */
+    private static Map<String, String> load(Language language) {
+        String folder = Text.class.getPackageName() + ".";
+        var bundles = new ArrayList<ResourceBundle>();
+        for (String name : List.of("text", "cleaning"))
+            bundles.add(ResourceBundle.getBundle(folder + name, UserLocale.language()));
+        if (language != Language.EN)
+            bundles.add(ResourceBundle.getBundle(folder + "translations.source_" + language.tag()));
+        var texts = new HashMap<String, String>();
+        for (ResourceBundle bundle : bundles) bundle.keySet().forEach(key -> texts.put(key, bundle.getString(key)));
+        return Map.copyOf(texts);
+    }
+
+    private static Locale dates() {
+        return Language.current() == Language.EN
+                ? UserLocale.dates()
+                : Locale.forLanguageTag(Language.current().tag());
     }
 }

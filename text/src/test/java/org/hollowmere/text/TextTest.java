@@ -28,7 +28,9 @@ class TextTest {
                 });
             }
         }
-        Set<String> keys = Text.all().keySet();
+        Set<String> keys = new TreeSet<>(Text.all().keySet());
+        keys.addAll(TranslationsTest.read(TranslationsTest.WEB.resolve("text.properties"))
+                .keySet());
         assertThat(used).hasSizeGreaterThan(100).isSubsetOf(keys);
         assertThat(keys)
                 .filteredOn(key -> key.matches("problem_.*(?<!_hint)"))

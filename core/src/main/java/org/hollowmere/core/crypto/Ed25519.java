@@ -2,27 +2,26 @@ package org.hollowmere.core.crypto;
 
 import static org.hollowmere.core.crypto.Crypto.KEY;
 import static org.hollowmere.core.crypto.Crypto.SIGNATURE;
-import static org.hollowmere.core.crypto.Sodium.call;
-import static org.hollowmere.core.crypto.Sodium.sized;
+import static org.hollowmere.core.crypto.Primitives.sized;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.hollowmere.core.crypto.Crypto.Signer;
+import org.hollowmere.core.crypto.Primitives.Function;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 
 /** RFC 8032 signatures, and the key blinding of Tor's onion services. */
 final class Ed25519 {
-    private static final MemorySegment KEY_PAIR = Sodium.function("crypto_sign_seed_keypair");
-    private static final MemorySegment SIGN = Sodium.function("crypto_sign_detached");
-    private static final MemorySegment VERIFY = Sodium.function("crypto_sign_verify_detached");
-    private static final MemorySegment TO_MONTGOMERY = Sodium.function("crypto_sign_ed25519_pk_to_curve25519");
-    private static final MemorySegment TIMES_POINT = Sodium.function("crypto_scalarmult_ed25519_noclamp");
-    private static final MemorySegment TIMES_BASE = Sodium.function("crypto_scalarmult_ed25519_base_noclamp");
-    private static final MemorySegment REDUCE = Sodium.function("crypto_core_ed25519_scalar_reduce");
-    private static final MemorySegment MULTIPLY = Sodium.function("crypto_core_ed25519_scalar_mul");
-    private static final MemorySegment ADD = Sodium.function("crypto_core_ed25519_scalar_add");
+    private static final Function KEY_PAIR = Primitives.linked().function("crypto_sign_seed_keypair");
+    private static final Function SIGN = Primitives.linked().function("crypto_sign_detached");
+    private static final Function VERIFY = Primitives.linked().function("crypto_sign_verify_detached");
+    private static final Function TO_MONTGOMERY = Primitives.linked().function("crypto_sign_ed25519_pk_to_curve25519");
+    private static final Function TIMES_POINT = Primitives.linked().function("crypto_scalarmult_ed25519_noclamp");
+    private static final Function TIMES_BASE = Primitives.linked().function("crypto_scalarmult_ed25519_base_noclamp");
+    private static final Function REDUCE = Primitives.linked().function("crypto_core_ed25519_scalar_reduce");
+    private static final Function MULTIPLY = Primitives.linked().function("crypto_core_ed25519_scalar_mul");
+    private static final Function ADD = Primitives.linked().function("crypto_core_ed25519_scalar_add");
 
     /** The subgroup's order less one, little-endian. */
     private static final String MINUS_ONE = "ecd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010";
@@ -32,7 +31,7 @@ final class Ed25519 {
     static Signer signer(byte[] seed) {
         byte[] publicKey = new byte[KEY];
         byte[] secret = new byte[2 * KEY];
-        call(KEY_PAIR, publicKey, secret, sized(seed, KEY));
+        KEY_PAIR.call(publicKey, secret, sized(seed, KEY));
         return new Plain(publicKey, secret);
     }
 
@@ -48,7 +47,7 @@ final class Ed25519 {
 
     static byte[] blind(byte[] publicKey, byte[] factor) throws Malformed {
         byte[] blinded = new byte[KEY];
-        if (publicKey.length != KEY || call(TIMES_POINT, blinded, blindingScalar(factor), publicKey) != 0) {
+        if (publicKey.length != KEY || TIMES_POINT.call(blinded, blindingScalar(factor), publicKey) != 0) {
             throw new Malformed("not a signing key");
         }
         return blinded;
@@ -57,7 +56,7 @@ final class Ed25519 {
     static boolean verify(byte[] publicKey, byte[] message, byte[] signature) {
         return publicKey.length == KEY
                 && signature.length == SIGNATURE
-                && call(VERIFY, signature, message, message.length, publicKey) == 0;
+                && VERIFY.call(signature, message, message.length, publicKey) == 0;
     }
 
     /**
@@ -66,7 +65,7 @@ final class Ed25519 {
      */
     static boolean isInPrimeOrderSubgroup(byte[] publicKey) {
         byte[] product = new byte[KEY];
-        if (publicKey.length != KEY || call(TIMES_POINT, product, HexFormat.of().parseHex(MINUS_ONE), publicKey) != 0) {
+        if (publicKey.length != KEY || TIMES_POINT.call(product, HexFormat.of().parseHex(MINUS_ONE), publicKey) != 0) {
             return false;
         }
         product[KEY - 1] ^= (byte) 0x80; // The sign of x.
@@ -79,7 +78,7 @@ final class Ed25519 {
 
     static byte[] toMontgomery(byte[] publicKey) throws Malformed {
         byte[] converted = new byte[KEY];
-        if (publicKey.length != KEY || call(TO_MONTGOMERY, converted, publicKey) != 0) {
+        if (publicKey.length != KEY || TO_MONTGOMERY.call(converted, publicKey) != 0) {
             throw new Malformed("not a signing key");
         }
         return converted;
@@ -98,19 +97,19 @@ final class Ed25519 {
 
     private static byte[] reduce(byte[] number) {
         byte[] scalar = new byte[KEY];
-        call(REDUCE, scalar, Arrays.copyOf(number, 2 * KEY));
+        REDUCE.call(scalar, Arrays.copyOf(number, 2 * KEY));
         return scalar;
     }
 
-    private static byte[] combine(MemorySegment operation, byte[] left, byte[] right) {
+    private static byte[] combine(Function operation, byte[] left, byte[] right) {
         byte[] scalar = new byte[KEY];
-        call(operation, scalar, left, right);
+        operation.call(scalar, left, right);
         return scalar;
     }
 
     private static byte[] timesBase(byte[] scalar) {
         byte[] point = new byte[KEY];
-        if (call(TIMES_BASE, point, scalar) != 0) throw new IllegalStateException("a hash came out as zero");
+        if (TIMES_BASE.call(point, scalar) != 0) throw new IllegalStateException("a hash came out as zero");
         return point;
     }
 
@@ -123,7 +122,7 @@ final class Ed25519 {
         @Override
         public byte[] sign(byte[] message) {
             byte[] signature = new byte[SIGNATURE];
-            call(SIGN, signature, MemorySegment.NULL, message, message.length, secret);
+            SIGN.call(signature, null, message, message.length, secret);
             return signature;
         }
     }

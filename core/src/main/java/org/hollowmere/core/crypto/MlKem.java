@@ -35,7 +35,7 @@ final class MlKem {
     static KemKey key(byte[] seed) {
         try {
             var generator = KeyPairGenerator.getInstance(ALGORITHM);
-            generator.initialize(NamedParameterSpec.ML_KEM_768, new FixedSeed(Sodium.sized(seed, KEM_SEED)));
+            generator.initialize(NamedParameterSpec.ML_KEM_768, new FixedSeed(Primitives.sized(seed, KEM_SEED)));
             KeyPair pair = generator.generateKeyPair();
             byte[] encoded = pair.getPublic().getEncoded();
             return new Key(
@@ -56,7 +56,7 @@ final class MlKem {
             KEM.Encapsulated result = KEM.getInstance(ALGORITHM)
                     .newEncapsulator(
                             KeyFactory.getInstance(ALGORITHM).generatePublic(encoded),
-                            new FixedSeed(Sodium.sized(seed, KEY)))
+                            new FixedSeed(Primitives.sized(seed, KEY)))
                     .encapsulate();
             return new Encapsulation(result.encapsulation(), result.key().getEncoded());
         } catch (InvalidKeyException | InvalidKeySpecException _) {

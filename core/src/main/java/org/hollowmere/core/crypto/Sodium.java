@@ -10,6 +10,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
+import org.jspecify.annotations.Nullable;
 
 /** Finds libsodium and binds its functions. Most are short, so they work on heap arrays without a copy. */
 final class Sodium {
@@ -43,10 +44,10 @@ final class Sodium {
     }
 
     /**
-     * Returns the function's status, if it has one. Arguments are arrays, segments and integers. Arrays are passed as
+     * Returns the function's status, if it has one. Arguments are arrays, segments, integers and nulls. Arrays are passed as
      * pointers, so the caller must check their lengths.
      */
-    static int call(MemorySegment function, Object... arguments) {
+    static int call(MemorySegment function, @Nullable Object... arguments) {
         assert arguments.length <= MAX_ARGUMENTS;
         try {
             return (int) ANY.invokeExact(
@@ -61,21 +62,16 @@ final class Sodium {
         }
     }
 
-    /** Guards native code from an array that is shorter than it assumes. */
-    static byte[] sized(byte[] bytes, int length) {
-        if (bytes.length != length) throw new IllegalArgumentException("expected " + length + " bytes");
-        return bytes;
-    }
-
     static Error broken(Throwable cause) {
         return cause instanceof Error error ? error : new LinkageError("a call into libsodium failed", cause);
     }
 
-    private static MemorySegment word(Object[] arguments, int index) {
-        if (index >= arguments.length) return MemorySegment.NULL;
-        if (arguments[index] instanceof byte[] bytes) return MemorySegment.ofArray(bytes);
-        if (arguments[index] instanceof Integer number) return MemorySegment.ofAddress(number);
-        return (MemorySegment) arguments[index];
+    private static MemorySegment word(@Nullable Object[] arguments, int index) {
+        Object argument = index < arguments.length ? arguments[index] : null;
+        if (argument == null) return MemorySegment.NULL;
+        if (argument instanceof byte[] bytes) return MemorySegment.ofArray(bytes);
+        if (argument instanceof Integer number) return MemorySegment.ofAddress(number);
+        return (MemorySegment) argument;
     }
 
     private static SymbolLookup load() {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * new segment object for every call, so the bytes pass through arrays whose segments are made once; the copies cost far
  * less than the cipher.
  */
-final class SodiumAead implements Aead {
+final class SodiumAead implements Primitives.ChaChaPoly {
     private static final MethodHandle ENCRYPT =
             Sodium.signature(ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG, ADDRESS, ADDRESS);
     private static final MethodHandle DECRYPT =
@@ -95,7 +95,8 @@ final class SodiumAead implements Aead {
         return status == 0;
     }
 
-    void xorChaCha20(byte[] secret, long counter, byte[] buffer, int offset, int length) {
+    @Override
+    public void xorKeystream(byte[] secret, long counter, byte[] buffer, int offset, int length) {
         MemorySegment body = text.load(buffer, offset, length, 0);
         prepare(secret, counter);
         try {
@@ -108,7 +109,7 @@ final class SodiumAead implements Aead {
     }
 
     private void prepare(byte[] secret, long counter) {
-        System.arraycopy(Sodium.sized(secret, KEY), 0, key.bytes, 0, KEY);
+        System.arraycopy(Primitives.sized(secret, KEY), 0, key.bytes, 0, KEY);
         Bytes.putI64(nonce.bytes, 4, Long.reverseBytes(counter));
     }
 

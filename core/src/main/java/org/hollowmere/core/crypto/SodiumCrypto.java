@@ -1,18 +1,17 @@
 package org.hollowmere.core.crypto;
 
-import java.lang.foreign.MemorySegment;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The real cipher suite: libsodium, and the JDK for ML-KEM. The system property {@code hollowmere.libsodium} names the
+ * The real cipher suite: libsodium and ML-KEM, as {@link Primitives}. On a JVM, the system property {@code hollowmere.libsodium} names the
  * library's file; without it, the system's own is used.
  */
 public final class SodiumCrypto implements Crypto {
-    private static final MemorySegment X25519_BASE = Sodium.function("crypto_scalarmult_base");
-    private static final MemorySegment X25519 = Sodium.function("crypto_scalarmult");
+    private static final Primitives.Function X25519_BASE = Primitives.linked().function("crypto_scalarmult_base");
+    private static final Primitives.Function X25519 = Primitives.linked().function("crypto_scalarmult");
 
-    private final SodiumAead cipher = SodiumAead.chaChaPoly();
+    private final Primitives.ChaChaPoly cipher = Primitives.linked().chaChaPoly();
     private final RouterKeyCache routerKeys = new RouterKeyCache();
     private final @Nullable Aead linkAes;
 
@@ -27,7 +26,7 @@ public final class SodiumCrypto implements Crypto {
 
     /** It offers AES for links, if the processor has it. */
     public static SodiumCrypto forRelay() {
-        return new SodiumCrypto(SodiumAead.aesGcm());
+        return new SodiumCrypto(Primitives.linked().aesGcm());
     }
 
     @Override
@@ -57,20 +56,20 @@ public final class SodiumCrypto implements Crypto {
 
     @Override
     public void xorKeystream(byte[] key, long nonce, byte[] buffer, int offset, int length) {
-        cipher.xorChaCha20(key, nonce, buffer, offset, length);
+        cipher.xorKeystream(key, nonce, buffer, offset, length);
     }
 
     @Override
     public byte[] agreementPublic(byte[] secret) {
         byte[] publicKey = new byte[KEY];
-        Sodium.call(X25519_BASE, publicKey, Sodium.sized(secret, KEY));
+        X25519_BASE.call(publicKey, Primitives.sized(secret, KEY));
         return publicKey;
     }
 
     @Override
     public byte[] agree(byte[] secret, byte[] publicKey) throws Malformed {
         byte[] shared = new byte[KEY];
-        if (publicKey.length != KEY || Sodium.call(X25519, shared, Sodium.sized(secret, KEY), publicKey) != 0) {
+        if (publicKey.length != KEY || X25519.call(shared, Primitives.sized(secret, KEY), publicKey) != 0) {
             throw new Malformed("not an agreement key");
         }
         return shared;
@@ -118,11 +117,11 @@ public final class SodiumCrypto implements Crypto {
 
     @Override
     public KemKey kemKey(byte[] seed) {
-        return MlKem.key(seed);
+        return Primitives.linked().kemKey(seed);
     }
 
     @Override
     public Encapsulation encapsulate(byte[] kemPublic, byte[] seed) throws Malformed {
-        return MlKem.encapsulate(kemPublic, seed);
+        return Primitives.linked().encapsulate(kemPublic, seed);
     }
 }

@@ -8,34 +8,37 @@ import java.util.random.RandomGenerator;
 
 /** Big-endian fields read and written in place, for the paths that must not allocate. */
 public final class Bytes {
-    private static final VarHandle SHORT = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
-    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    /** The web page has no VarHandles, and replaces the six methods that use these. */
+    private static final class Views {
+        static final VarHandle SHORT = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+        static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+        static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    }
 
     private Bytes() {}
 
     public static int u16(byte[] bytes, int at) {
-        return Short.toUnsignedInt((short) SHORT.get(bytes, at));
+        return Short.toUnsignedInt((short) Views.SHORT.get(bytes, at));
     }
 
     public static int i32(byte[] bytes, int at) {
-        return (int) INT.get(bytes, at);
+        return (int) Views.INT.get(bytes, at);
     }
 
     public static long i64(byte[] bytes, int at) {
-        return (long) LONG.get(bytes, at);
+        return (long) Views.LONG.get(bytes, at);
     }
 
     public static void putU16(byte[] bytes, int at, int value) {
-        SHORT.set(bytes, at, (short) value);
+        Views.SHORT.set(bytes, at, (short) value);
     }
 
     public static void putI32(byte[] bytes, int at, int value) {
-        INT.set(bytes, at, value);
+        Views.INT.set(bytes, at, value);
     }
 
     public static void putI64(byte[] bytes, int at, long value) {
-        LONG.set(bytes, at, value);
+        Views.LONG.set(bytes, at, value);
     }
 
     public static byte[] of(long value) {

@@ -20,6 +20,7 @@ import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
 import org.hollowmere.node.UdpSocket;
 import org.hollowmere.node.bridge.BridgeCard;
+import org.hollowmere.node.bridge.BridgeLimits;
 import org.hollowmere.node.bridge.BridgeServer;
 import org.hollowmere.node.bridge.BridgeTransport;
 import org.hollowmere.node.bridge.Bridges;
@@ -78,7 +79,7 @@ public final class AotTraining {
         var crypto = new SodiumCrypto();
         byte[] secret = Seed.generate(new SecureRandom()).reveal();
         var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        try (var bridge = new BridgeServer(loopback, null, secret, Internet.TESTNET, UP_KBIT)) {
+        try (var bridge = new BridgeServer(loopback, null, secret, Internet.TESTNET, BridgeLimits.of(UP_KBIT))) {
             var cards = new StringJoiner("\n");
             for (String scheme : List.of("https://", "http://")) {
                 String site = scheme + Converters.text(bridge.address());

@@ -88,6 +88,7 @@ final class DemoCommand implements Callable<Integer> {
             if (chat == null) return;
             try (Client publisher = Client.connect(newsroom.data())) {
                 System.out.print(tour.open(publisher, address, demoNewsroom, chat));
+                tour.offerWebPage(demoNewsroom);
                 reader.join();
             }
         } catch (InterruptedException _) {

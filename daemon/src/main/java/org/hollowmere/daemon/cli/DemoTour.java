@@ -13,7 +13,9 @@ import java.util.List;
 import org.hollowmere.client.Client;
 import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.daemon.testnet.LocalRouter;
+import org.hollowmere.daemon.testnet.TestnetBridge;
 import org.hollowmere.daemon.testnet.TestnetNewsroom;
+import org.hollowmere.daemon.web.WebPage;
 import org.hollowmere.newsroom.journalist.DeskPages;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.source.SourcePages;
@@ -80,6 +82,20 @@ record DemoTour(LocalRouter newsroom, LocalRouter home, int socksPort, int conso
                                 Duration.ofSeconds(DeskPages.DEFAULT_IDLE_SECONDS))),
                         TestnetNewsroom.PASSPHRASE,
                         chat.open());
+    }
+
+    /** Last, since its first build takes a minute. The rest of the demonstration does not need it. */
+    void offerWebPage(TestnetNewsroom demoNewsroom) throws IOException, InterruptedException, Problem {
+        if (!WebPage.isAvailable()) {
+            System.out.println("With npm installed, this would also offer the source's page that needs no program.");
+            return;
+        }
+        var bridge = new TestnetBridge(demoNewsroom.network());
+        bridge.up();
+        System.out.printf(
+                "%nA source can also write with no program at all, from this one file:%n  %s#%s%n",
+                bridge.writePage().toUri(),
+                Files.readString(demoNewsroom.invitation()).strip());
     }
 
     private static String show(LocalSite.Pages pages) throws Problem {

@@ -43,6 +43,7 @@ public final class Main {
             RouterCommand.class,
             CardCommand.class,
             BridgeCommand.class,
+            WebCommand.class,
             TestnetCommand.class,
             StatusCommand.class,
             LookupCommand.class,

@@ -54,6 +54,13 @@ final class TestnetCommand {
             // journal/decisions/bridges.md.
             @Option(names = "--bridge", description = "Also run a bridge, and write its card to DIR/bridge.")
                     boolean withBridge,
+            // Saves writing the page by hand. Off because its build takes a minute, and needs npm. Turn it on to try
+            // the
+            // source's page. See journal/decisions/the-sources-web-page.md.
+            @Option(
+                            names = "--web",
+                            description = "Also run a bridge, and write the source's page to DIR/hollowmere.html.")
+                    boolean withWeb,
             // Saves founding a group by hand. Off because most tests need none. Turn it on to try mailboxes with hosts.
             // See journal/decisions/mailboxes-on-the-store.md.
             @Option(
@@ -72,7 +79,9 @@ final class TestnetCommand {
         if (withMailHosts) mailHosts.plan();
         network.up(options.forRouters(), _ -> {});
         if (withNewsroom) newsroom.open();
-        if (withBridge) new TestnetBridge(network).up();
+        var bridge = new TestnetBridge(network);
+        if (withBridge || withWeb) bridge.up();
+        if (withWeb) bridge.writePage();
         if (withMailHosts) mailHosts.open();
         System.out.printf(
                 "%d routers are up. Try: hollowmere status --data %s%n",

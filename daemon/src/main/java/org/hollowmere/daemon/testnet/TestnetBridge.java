@@ -6,12 +6,17 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.web.WebPage;
+import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.node.bridge.BridgeCard;
+import org.hollowmere.node.bridge.Bridges;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.text.Problem;
 
@@ -33,12 +38,25 @@ public record TestnetBridge(Testnet network) {
             process().start("bridge", List.of("--listen", listen));
             if (!Testnet.within(START_TIMEOUT, () -> isListening(address)))
                 throw new IOException("see " + process().log());
-            Files.writeString(network.directory().resolve("bridge"), card.revealText(crypto) + "\n");
+            Files.writeString(cardFile(), card.revealText(crypto) + "\n");
         } catch (IOException | Malformed e) {
             network.down();
             throw new Problem(
                     "Cannot start the bridge: " + e.getMessage() + ".", "Try again, or choose another --dir.");
         }
+    }
+
+    /** Writes the source's page for this network, and returns its file. If that fails, the network stays up. */
+    public Path writePage() throws Problem {
+        List<String> cards = BootstrapOptions.cardsFrom(network.directory().resolve("bootstrap"));
+        Path file = network.directory().resolve("hollowmere.html");
+        WebPage.of(new BootstrapOptions(cards, true, RouterConfig.NO_LIMIT, Bridges.read(cardFile())))
+                .writeTo(file);
+        return file;
+    }
+
+    private Path cardFile() {
+        return network.directory().resolve("bridge");
     }
 
     LocalProcess process() {

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.hollowmere.attachment.Attachment;
 import org.hollowmere.attachment.FileNames;
 import org.hollowmere.attachment.Treatment;
+import org.hollowmere.cleaner.MetadataCleaner;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.attachment.JoinedFiles;
 import org.hollowmere.newsroom.format.FilesLink;
@@ -35,7 +36,7 @@ final class ThreadPage implements AutoCloseable {
     private final JournalistStore desk;
     private final Inbox inbox;
     private final ThreadId thread;
-    private final Composer composer = new Composer();
+    private final Composer composer = new Composer(new MetadataCleaner());
     private final Draft draft = new Draft(new SavedDraft());
 
     /** Shown once. */

@@ -19,6 +19,7 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.node.Harness;
+import org.hollowmere.node.Machine;
 import org.hollowmere.node.RouterBuilder;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Transport;
@@ -28,7 +29,6 @@ import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.rpc.StreamNetwork;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.Text;
-import org.jspecify.annotations.Nullable;
 
 /** A client-only router inside this process. It has a new identity at each start, and never touches a disk. */
 public final class ClientRouter implements AutoCloseable {
@@ -48,6 +48,11 @@ public final class ClientRouter implements AutoCloseable {
 
     /** For hosts to hear that our streams have ended. */
     private static final long FAREWELL_MILLIS = 50;
+
+    @FunctionalInterface
+    private interface Line {
+        Transport open(boolean knowsIpv6) throws IOException;
+    }
 
     private final RouterLoop loop;
     private final boolean testnet;
@@ -72,22 +77,21 @@ public final class ClientRouter implements AutoCloseable {
     /** For a program that may start several routers, one after another. */
     public static ClientRouter start(BootstrapOptions joining, byte[] savedPeers, WitnessStore witnesses)
             throws Problem {
-        return start(joining, savedPeers, witnesses, null, Harness.NONE);
+        Line line = knowsIpv6 -> joining.bridges().isEmpty()
+                ? Machine.linked().udpForClient(knowsIpv6)
+                : BridgeTransport.open(joining.bridges(), knowsIpv6);
+        return start(joining, savedPeers, witnesses, line, Harness.NONE);
     }
 
     /** For the lab, whose emulated line is at a known address. Only a testnet allows that. */
     public static ClientRouter startInHarness(BootstrapOptions joining, InetSocketAddress address, Harness harness)
             throws Problem {
         if (!joining.testnet()) throw new IllegalArgumentException("a harness needs a testnet");
-        return start(joining, new byte[0], WitnessStore.inMemory(), address, harness);
+        return start(joining, new byte[0], WitnessStore.inMemory(), _ -> UdpSocket.bind(address), harness);
     }
 
     private static ClientRouter start(
-            BootstrapOptions joining,
-            byte[] savedPeers,
-            WitnessStore witnesses,
-            @Nullable InetSocketAddress address,
-            Harness harness)
+            BootstrapOptions joining, byte[] savedPeers, WitnessStore witnesses, Line line, Harness harness)
             throws Problem {
         byte[] earlierWitnesses = witnesses.load();
         Internet internet = internetOf(joining);
@@ -97,12 +101,7 @@ public final class ClientRouter implements AutoCloseable {
             RouterBuilder builder = new RouterBuilder(new SodiumCrypto())
                     .joinThrough(cards, savedPeers)
                     .harness(harness);
-            boolean knowsIpv6 = builder.needsIpv6();
-            Transport transport = address != null
-                    ? UdpSocket.bind(address)
-                    : joining.bridges().isEmpty()
-                            ? UdpSocket.bindForClient(0, knowsIpv6)
-                            : BridgeTransport.open(joining.bridges(), knowsIpv6);
+            Transport transport = line.open(builder.needsIpv6());
             RouterLoop loop = builder.build(
                     transport,
                     endpoint -> joining.testnet() && areOnOneMachine(cards)

@@ -12,6 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.hollowmere.attachment.Attachment;
 import org.hollowmere.attachment.FileNames;
+import org.hollowmere.cleaner.Screener;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Phrase;
@@ -30,8 +31,12 @@ import org.jspecify.annotations.Nullable;
 final class ConversationPage {
     /** The text and the files of the message that is being written. */
     static final class Unsent implements AutoCloseable {
-        private final Composer composer = new Composer();
+        private final Composer composer;
         private final Draft draft = new Draft(new Draft.InMemory());
+
+        Unsent(Screener screener) {
+            composer = new Composer(screener);
+        }
 
         @Override
         public void close() {

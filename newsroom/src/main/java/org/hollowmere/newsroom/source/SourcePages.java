@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.hollowmere.cleaner.MetadataCleaner;
+import org.hollowmere.cleaner.Screener;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
@@ -20,6 +22,7 @@ import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.rpc.WitnessStore;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.newsroom.web.WebRequest;
+import org.hollowmere.node.Machine;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +42,9 @@ public final class SourcePages implements LocalSite.Pages {
     private record Planned(Invitation invitation, BootstrapOptions joining, boolean byItsRouters) {}
 
     /** The router has joined the network, and has not called the newsroom yet. */
-    private record Joined(Invitation invitation, HostGroup hosts, boolean smallNetwork, long callAtNanos) {
+    private record Joined(Invitation invitation, HostGroup hosts, boolean smallNetwork, CallWait callWait) {
         Duration untilCall() {
-            return Duration.ofNanos(Math.max(0, callAtNanos - System.nanoTime()));
+            return callWait.left();
         }
     }
 
@@ -58,7 +61,7 @@ public final class SourcePages implements LocalSite.Pages {
     private volatile @Nullable ConversationPage conversation;
 
     /** What is being written outlasts a change of phrase. */
-    private final ConversationPage.Unsent unsent = new ConversationPage.Unsent();
+    private final ConversationPage.Unsent unsent;
 
     /** Empty if the source has typed theirs. */
     private volatile Optional<Phrase> newPhrase = Optional.empty();
@@ -70,7 +73,7 @@ public final class SourcePages implements LocalSite.Pages {
 
     /** {@code invitation} fills in the first page, and may be empty. */
     public SourcePages(BootstrapOptions joining, String invitation) {
-        this(joining, invitation, joining.isPrivateNetwork() ? RandomDelay.NONE : RandomDelay.BEFORE_CALLING);
+        this(joining, invitation, RandomDelay.beforeCalling(joining));
     }
 
     public SourcePages(BootstrapOptions joining, String invitation, RandomDelay beforeCalling) {
@@ -78,10 +81,22 @@ public final class SourcePages implements LocalSite.Pages {
     }
 
     SourcePages(BootstrapOptions joining, String invitation, RandomDelay beforeCalling, VisitGap gap) {
+        this(joining, invitation, beforeCalling, gap, WitnessStore.offDisk(joining), new MetadataCleaner());
+    }
+
+    /** With all that it takes from its machine, for a browser's tab. */
+    public SourcePages(
+            BootstrapOptions joining,
+            String invitation,
+            RandomDelay beforeCalling,
+            VisitGap gap,
+            WitnessStore witnesses,
+            Screener screener) {
         this.gap = gap;
         this.joining = joining;
         this.beforeCalling = beforeCalling;
-        witnesses = WitnessStore.offDisk(joining);
+        this.witnesses = witnesses;
+        unsent = new ConversationPage.Unsent(screener);
         invitationText = invitation;
     }
 
@@ -123,6 +138,11 @@ public final class SourcePages implements LocalSite.Pages {
     }
 
     @Override
+    public boolean isTranslated() {
+        return true;
+    }
+
+    @Override
     public List<String> lastAdvice() {
         Newsroom at = newsroom;
         if (at == null || conversation == null) return List.of();
@@ -155,6 +175,7 @@ public final class SourcePages implements LocalSite.Pages {
         Invitation invitation = Invitations.fromLink(invitationText);
         boolean consented = !request.field("use-its-routers").isEmpty();
         BootstrapOptions chosen = BridgeChoice.through(bridges.text(), joining);
+        if (lacksAWay(chosen)) throw Text.problem("needs_bridge");
         if (consented
                 && joining.isPrivateNetwork()
                 && !joining.by(invitation.routers()).isPrivateNetwork())
@@ -193,8 +214,8 @@ public final class SourcePages implements LocalSite.Pages {
 
     private void reach(ClientRouter started, Invitation invitation) throws Problem {
         HostGroup hosts = started.reach(invitation);
-        long callAt = System.nanoTime() + beforeCalling.draw().toNanos();
-        var joined = new Joined(invitation, hosts, started.isTooSmallToHideIn(), callAt);
+        var wait = CallWait.begin(beforeCalling, started::isRunning);
+        var joined = new Joined(invitation, hosts, started.isTooSmallToHideIn(), wait);
         if (joined.untilCall().isZero()) call(joined);
         else waiting = joined;
     }
@@ -273,7 +294,13 @@ public final class SourcePages implements LocalSite.Pages {
             String cards = bridges.text();
             request.page(
                     "source/invitation",
-                    Json.object("invitation", invitationText, "bridges", cards, "has_bridges", !cards.isBlank()),
+                    Json.object(
+                            "invitation",
+                            invitationText,
+                            "bridges",
+                            cards,
+                            "has_bridges",
+                            !cards.isBlank() || lacksAWay(joining)),
                     problem);
             return;
         }
@@ -299,6 +326,10 @@ public final class SourcePages implements LocalSite.Pages {
         values.putAll(Json.object(
                 "activity", describeWait(left), "early", !request.field("early").isEmpty()));
         request.page("source/waiting", values, problem);
+    }
+
+    private static boolean lacksAWay(BootstrapOptions joining) {
+        return joining.bridges().isEmpty() && !Machine.linked().hasUdp();
     }
 
     private static String describeWait(Duration left) {

@@ -24,7 +24,7 @@ public final class VisitGap {
     private static final Duration CONTEST = Duration.ofSeconds(1);
 
     /** When this user's programs last had a router running. */
-    interface Memory {
+    public interface Memory {
         Optional<Long> read();
 
         void write(long nanos);
@@ -51,6 +51,12 @@ public final class VisitGap {
                 in(KernelKey.named("recent-run")),
                 KernelKey.ageOfKeyring(),
                 Platform.current()::nanoTime);
+    }
+
+    /** Where nothing is known of the time before now, as in a new tab. */
+    public static VisitGap beginningNow(BootstrapOptions joining, Memory memory) {
+        Duration gap = joining.isPrivateNetwork() ? Duration.ZERO : usual();
+        return new VisitGap(gap, memory, Duration.ZERO, Platform.current()::nanoTime);
     }
 
     static Duration usual() {

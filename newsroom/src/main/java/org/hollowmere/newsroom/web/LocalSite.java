@@ -9,16 +9,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
-import java.security.SecureRandom;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import org.hollowmere.client.Json;
-import org.hollowmere.core.wire.Base32;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.node.SocketOwners;
 import org.hollowmere.node.system.OperatingSystem;
@@ -30,7 +26,6 @@ import org.hollowmere.text.Text;
  * holds a secret, the connection must be this user's, and the request must not come from another origin.
  */
 public final class LocalSite implements AutoCloseable {
-    private static final int SECRET_BYTES = 20;
     private static final Set<String> ASSETS = Set.of("page.css", "page.js", "composer.js", "desk.js", "source.js");
     private static final Map<String, String> HEADERS = Map.of(
             "Content-Security-Policy",
@@ -61,6 +56,11 @@ public final class LocalSite implements AutoCloseable {
             return false;
         }
 
+        /** Whether they have a menu of languages, and begin in the browser's. */
+        default boolean isTranslated() {
+            return false;
+        }
+
         /** What the page after Quit should say, besides that the program has ended. */
         default List<String> lastAdvice() {
             return List.of();
@@ -72,20 +72,17 @@ public final class LocalSite implements AutoCloseable {
 
     private final HttpServer server;
     private final Pages pages;
-    private final String prefix = "/" + Base32.encode(Bytes.random(new SecureRandom(), SECRET_BYTES)) + "/";
+    private final Site site;
+    private final String prefix = "/" + Site.newSecret() + "/";
     private final CountDownLatch quit = new CountDownLatch(1);
-
-    /**
-     * A secret that pages are given and never send. Once this program has ended, another user may take its port, so a
-     * page posts nothing until whoever answers there has shown it.
-     */
-    private final String instance = Base32.encode(Bytes.random(new SecureRandom(), SECRET_BYTES));
-
-    private volatile boolean quitting;
 
     /** Port 0 is any that is free. */
     public LocalSite(int port, Pages pages) throws Problem {
         this.pages = pages;
+        // The last page still has to fetch its style sheet.
+        site = new Site(
+                pages,
+                () -> CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(quit::countDown));
         try {
             server = HttpServer.create(
                     new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port), 0, "/", this::serve);
@@ -124,32 +121,26 @@ public final class LocalSite implements AutoCloseable {
         try (exchange) {
             HEADERS.forEach(exchange.getResponseHeaders()::set);
             if (!isAllowed(exchange)) {
-                new WebRequest(exchange, "", "").send(403, "text/plain; charset=utf-8", Text.of("page_forbidden"));
+                new WebRequest(new SocketExchange(exchange), "", Map.of())
+                        .send(403, "text/plain; charset=utf-8", Text.of("page_forbidden"));
                 return;
             }
-            route(new WebRequest(exchange, exchange.getRequestURI().getRawPath().substring(prefix.length()), instance));
+            route(
+                    new SocketExchange(exchange),
+                    exchange.getRequestURI().getRawPath().substring(prefix.length()));
         }
     }
 
-    private void route(WebRequest request) throws IOException {
-        if (ASSETS.contains(request.path())) {
-            // The page that was being left has only now been put in the browser's cache.
-            if (quitting || pages.isLocked()) request.clearBrowserCache();
-            String type = request.path().endsWith(".css") ? "text/css" : "text/javascript";
-            request.send(200, type + "; charset=utf-8", Templates.resource(request.path()));
-        } else if (request.route().equals("GET state")) {
-            var state = new HashMap<>(pages.state());
-            state.put("locked", pages.isLocked());
-            if (!quitting) state.put("instance", instance);
-            request.json(state);
-        } else if (quitting || request.route().equals("POST quit")) {
-            quitting = true;
-            // The page still has to fetch its style sheet.
-            CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(quit::countDown);
-            request.page("web/closed", Json.object("closed", true, "advice", pages.lastAdvice()));
-        } else {
-            pages.serve(request);
+    private void route(Exchange exchange, String path) throws IOException {
+        if (!ASSETS.contains(path)) {
+            site.serve(exchange, path);
+            return;
         }
+        var request = new WebRequest(exchange, path, Map.of());
+        // The page that was being left has only now been put in the browser's cache.
+        if (site.hidesEarlierPages()) request.clearBrowserCache();
+        String type = path.endsWith(".css") ? "text/css" : "text/javascript";
+        request.send(200, type + "; charset=utf-8", Templates.resource(path));
     }
 
     private boolean isAllowed(HttpExchange exchange) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,13 +23,13 @@ public final class WebRequest {
     /** Far more than a letter, so that one that is too long can be shown again with the reason. */
     private static final int MAX_FORM = 4 << 20;
 
-    private final HttpExchange exchange;
+    private final Exchange exchange;
     private final String path;
-    private final String instance;
+    private final Map<String, Object> onEveryPage;
     private @Nullable Map<String, List<String>> fields;
 
-    WebRequest(HttpExchange exchange, String path, String instance) {
-        this.instance = instance;
+    WebRequest(Exchange exchange, String path, Map<String, Object> onEveryPage) {
+        this.onEveryPage = onEveryPage;
         this.exchange = exchange;
         this.path = path;
     }
@@ -41,7 +40,7 @@ public final class WebRequest {
 
     /** Such as "POST send". */
     public String route() {
-        return (exchange.getRequestMethod() + " " + path).strip();
+        return (exchange.method() + " " + path).strip();
     }
 
     /** From the query or the form. One that is missing is empty. */
@@ -57,8 +56,8 @@ public final class WebRequest {
 
     public List<String> fields(String name) throws IOException {
         if (fields == null) {
-            String form = requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
-            String type = requireNonNullElse(exchange.getRequestHeaders().getFirst("Content-Type"), "");
+            String form = exchange.query();
+            String type = requireNonNullElse(exchange.header("Content-Type"), "");
             if (type.startsWith("application/x-www-form-urlencoded")) {
                 form += "&" + new String(body().readNBytes(MAX_FORM), US_ASCII);
             }
@@ -69,7 +68,7 @@ public final class WebRequest {
 
     /** Whether a page is updating itself, and no person has asked for anything. */
     public boolean isAutomatic() {
-        return exchange.getRequestHeaders().containsKey("Automatic");
+        return exchange.header("Automatic") != null;
     }
 
     /** Whether a script has asked, and expects JSON, also after a failure. */
@@ -83,11 +82,11 @@ public final class WebRequest {
     }
 
     public boolean isAnswered() {
-        return exchange.getResponseCode() > 0;
+        return exchange.isAnswered();
     }
 
     public InputStream body() {
-        return exchange.getRequestBody();
+        return exchange.body();
     }
 
     public void page(String template, Map<String, Object> values) throws IOException {
@@ -97,13 +96,13 @@ public final class WebRequest {
     public void page(String template, Map<String, Object> values, @Nullable Problem problem) throws IOException {
         if (failIfDownload()) return;
         values.putIfAbsent("title", Text.of("title_" + template.replace('/', '_')));
-        values.put("instance", instance);
+        values.putAll(onEveryPage);
         values.put("problem", problem == null ? false : describe(problem));
         send(200, "text/html; charset=utf-8", Templates.render(template, values));
     }
 
     public void json(Map<String, Object> value) throws IOException {
-        send(200, "application/json", new String(Json.line(value), UTF_8));
+        exchange.answerJson(value);
     }
 
     /** Unless it {@link #wantsPage}. */
@@ -114,31 +113,29 @@ public final class WebRequest {
 
     /** Asks the browser to drop the pages that it keeps for its Back button, which {@code no-store} does not prevent. */
     void clearBrowserCache() {
-        exchange.getResponseHeaders().set("Clear-Site-Data", "\"cache\"");
+        exchange.setHeader("Clear-Site-Data", "\"cache\"");
     }
 
     /** After a change, so that reloading the page does not make it again. */
     public void redirect(String relative) throws IOException {
         if (failIfDownload()) return;
-        exchange.getResponseHeaders().set("Location", "./" + relative);
-        exchange.sendResponseHeaders(303, -1);
+        exchange.setHeader("Location", "./" + relative);
+        exchange.answer(303, 0);
     }
 
     /** A stranger's file, for the browser to save and never to show. */
     public OutputStream download(String name, long length) throws IOException {
         String encoded = URLEncoder.encode(name, UTF_8).replace("+", "%20");
-        exchange.getResponseHeaders().set("Content-Type", "application/octet-stream");
-        exchange.getResponseHeaders().set("Content-Disposition", "attachment; filename*=UTF-8''" + encoded);
-        exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'none'; sandbox allow-downloads");
-        exchange.sendResponseHeaders(200, length == 0 ? -1 : length);
-        return exchange.getResponseBody();
+        exchange.setHeader("Content-Type", "application/octet-stream");
+        exchange.setHeader("Content-Disposition", "attachment; filename*=UTF-8''" + encoded);
+        exchange.setHeader("Content-Security-Policy", "default-src 'none'; sandbox allow-downloads");
+        return exchange.answer(200, length);
     }
 
     public void send(int status, String type, String text) throws IOException {
         byte[] bytes = text.getBytes(UTF_8);
-        exchange.getResponseHeaders().set("Content-Type", type);
-        exchange.sendResponseHeaders(status, bytes.length);
-        exchange.getResponseBody().write(bytes);
+        exchange.setHeader("Content-Type", type);
+        exchange.answer(status, bytes.length).write(bytes);
     }
 
     public static Map<String, Object> describe(Problem problem) {
@@ -152,6 +149,7 @@ public final class WebRequest {
             case "too_long", "text_not_kept", "text_differs", "phrase_in_message" -> "text";
             case "held_back", "not_agreed", "file_lost", "too_many_files", "long_file_name", "changed", "unreadable" ->
                 "files";
+            case "unchecked_roster" -> "consent";
             default -> "";
         };
     }
@@ -163,7 +161,7 @@ public final class WebRequest {
     /** A browser saves whatever a link to a file leads to, and a page has the phrase or the letters in it. */
     private boolean failIfDownload() throws IOException {
         if (!isDownload()) return false;
-        exchange.sendResponseHeaders(404, -1);
+        exchange.answer(404, 0);
         return true;
     }
 

@@ -3,6 +3,7 @@ package org.hollowmere.newsroom.source;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
+import org.hollowmere.cleaner.MetadataCleaner;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.newsroom.web.WebRequest;
@@ -10,7 +11,7 @@ import org.hollowmere.text.Problem;
 
 /** A {@link ConversationPage} without the router that {@link SourcePages} would start. It shows only parts of the page. */
 public final class ConversationSite implements LocalSite.Pages {
-    private final ConversationPage.Unsent unsent = new ConversationPage.Unsent();
+    private final ConversationPage.Unsent unsent = new ConversationPage.Unsent(new MetadataCleaner());
     private final ConversationPage page;
 
     public ConversationSite(SourceSession session) throws Problem {

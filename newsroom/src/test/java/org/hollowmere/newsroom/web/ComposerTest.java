@@ -9,6 +9,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.hollowmere.cleaner.MetadataCleaner;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.Text;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,7 @@ class ComposerTest {
 
     private static final class Pages implements LocalSite.Pages {
         final List<String> sent = new CopyOnWriteArrayList<>();
-        private final Composer composer = new Composer();
+        private final Composer composer = new Composer(new MetadataCleaner());
 
         @Override
         public void serve(WebRequest request) throws IOException {

@@ -1,10 +1,7 @@
 package org.hollowmere.node.bridge;
 
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Function;
@@ -24,18 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A bridge's sessions, and who may have one. It stores nothing. */
 final class Bridge {
-    static final int MAX_SESSIONS = 256;
-
-    /** Enough for an office behind one NAT. */
-    static final int SESSIONS_PER_ADDRESS = 16;
-
     /** For a client to show, by its first record, that its hello was no replay. */
     private static final int CONFIRM_MILLIS = 10_000;
-
-    private static final int HELLOS_PER_SECOND = 200;
-
-    /** Beyond this the oldest is closed, which has had over a second. So replays cannot use up the connections. */
-    static final int MAX_UNCONFIRMED = 512;
 
     /** Linux gives the ports above these to outgoing connections. */
     private static final int FIRST_PORT = 10_000;
@@ -46,22 +33,22 @@ final class Bridge {
 
     private final Parts parts;
     private final byte[] secret;
+    private final BridgeLimits limits;
     private final FairTokenBucket hellos;
     private final FairTokenBucket packets;
     private final BridgeMeter meter;
 
     private final SequencedSet<Visit> unconfirmed = new LinkedHashSet<>();
 
-    /** By name, oldest first. */
-    private final Map<String, Session> sessions = new LinkedHashMap<>();
+    private final SessionTable sessions = new SessionTable();
 
-    /** {@code limitKbit} is for all that it passes on, in both directions. Each packet counts as a full one. */
-    Bridge(Parts parts, byte[] secret, int limitKbit) {
+    Bridge(Parts parts, byte[] secret, BridgeLimits limits) {
+        this.limits = limits;
         this.parts = parts;
         this.secret = secret;
         meter = new BridgeMeter(parts.timers);
-        hellos = new FairTokenBucket(parts.timers, HELLOS_PER_SECOND, HELLOS_PER_SECOND);
-        double perSecond = limitKbit * 1000.0 / 8 / PacketSink.MAX_PACKET;
+        hellos = new FairTokenBucket(parts.timers, limits.hellosPerSecond(), limits.hellosPerSecond());
+        double perSecond = limits.kbit() * 1000.0 / 8 / PacketSink.MAX_PACKET;
         packets = new FairTokenBucket(parts.timers, perSecond, Math.max(perSecond / 2, 64));
     }
 
@@ -77,7 +64,7 @@ final class Bridge {
             NoiseChannel.Answer answer = NoiseChannel.answer(parts.crypto, parts.random, secret, handshake);
             Hello hello = Hello.read(answer.payload());
             long origin = client == null ? hello.standInForAddress() : asker;
-            if (!sessions.containsKey(hello.sessionName()) && !hasRoomFor(origin)) return Optional.empty();
+            if (sessions.named(hello.sessionName()) == null && !hasRoomFor(origin)) return Optional.of(Bridge::sayFull);
             return Optional.of(connection -> new Visit(connection, answer, hello, origin));
         } catch (Malformed _) {
             return refused(Counter.REFUSED_STRANGERS);
@@ -89,15 +76,11 @@ final class Bridge {
     }
 
     BridgeStatus status() {
-        return meter.status(connectedSessions(), MAX_SESSIONS);
-    }
-
-    int connectedSessions() {
-        return (int) sessions.values().stream().filter(Session::isConnected).count();
+        return meter.status(sessions.connected(), limits.sessions());
     }
 
     void close() {
-        List.copyOf(sessions.values()).forEach(Session::end);
+        sessions.all().forEach(Session::end);
     }
 
     private <T> Optional<T> refused(Counter reason) {
@@ -107,54 +90,56 @@ final class Bridge {
 
     /** A session that only lingers gives way. Each no is counted as a refusal. */
     private boolean hasRoomFor(long origin) {
-        long fromThere = sessions.values().stream()
-                .filter(session -> session.isConnected() && session.origin() == origin)
-                .count();
-        if (connectedSessions() >= MAX_SESSIONS) meter.count(Counter.REFUSED_FULL);
-        else if (fromThere >= SESSIONS_PER_ADDRESS) meter.count(Counter.REFUSED_ADDRESS_LIMIT);
+        if (sessions.connected() >= limits.sessions()) meter.count(Counter.REFUSED_FULL);
+        else if (sessions.connectedFrom(origin) >= limits.sessionsPerAddress())
+            meter.count(Counter.REFUSED_ADDRESS_LIMIT);
         else return true;
         return false;
     }
 
     private Session sessionOf(Hello hello, long origin) throws IOException {
-        Session known = sessions.get(hello.sessionName());
+        Session known = sessions.named(hello.sessionName());
         if (known != null && known.isConnected()) return known;
         if (!hasRoomFor(origin)) throw new IOException("the bridge is full");
-        Session session = known != null ? known : claimedBy(hello.claim());
+        Session session = known != null ? known : claimedBy(hello);
         session.chargeTo(origin);
         sessions.put(hello.sessionName(), session);
         return session;
     }
 
-    private Session claimedBy(byte[] claim) throws IOException {
-        // A server that has restarted finds its relays still sending to its port.
-        Session session = sessions.values().stream()
-                .filter(earlier -> earlier.yieldsTo(claim))
-                .findFirst()
-                .orElse(null);
-        if (session == null) return open(claim);
-        sessions.values().remove(session);
-        return session;
+    /** A server that has restarted finds its relays still sending to its port. */
+    private Session claimedBy(Hello hello) throws IOException {
+        for (Session earlier : sessions.claiming(hello.claimName())) {
+            if (earlier.yieldsToNewRun()) return earlier;
+        }
+        return open(hello);
     }
 
-    private Session open(byte[] claim) throws IOException {
-        if (sessions.size() == MAX_SESSIONS) {
-            sessions.values().stream()
-                    .filter(other -> !other.isConnected())
-                    .findFirst()
-                    .ifPresent(Session::end);
-        }
+    private Session open(Hello hello) throws IOException {
+        if (sessions.size() >= limits.sessions()) sessions.longestLingering().ifPresent(Session::end);
         // The same after the bridge's own restart, so that links go on, and peer backups are offered to the right port.
         int port = FIRST_PORT
-                + Bytes.u16(parts.crypto.hmac(secret, Bytes.ascii("hollowmere bridge port"), claim), 0) % PORTS;
+                + Bytes.u16(parts.crypto.hmac(secret, Bytes.ascii("hollowmere bridge port"), hello.claim()), 0) % PORTS;
         try {
-            var session = new Session(parts, meter, claim, port, packets::take, sessions.values()::remove);
+            var session = new Session(parts, meter, hello.claimName(), port, packets::take, sessions);
             meter.count(Counter.SESSIONS_OPENED);
             return session;
         } catch (IOException e) {
             meter.count(Counter.REFUSED_NO_PORT);
             throw e;
         }
+    }
+
+    /** A browser does not show a page why an upgrade has failed, so this is said after it. */
+    private static Connection.Listener sayFull(Connection connection) {
+        connection.closeAsFull();
+        return new Connection.Listener() {
+            @Override
+            public void onMessage(byte[] message) {}
+
+            @Override
+            public void onClosed(String why) {}
+        };
     }
 
     /** Whoever has an IPv6 address may have all of its site. */
@@ -166,16 +151,19 @@ final class Bridge {
     private final class Visit implements Connection.Listener, Lane.Listener {
         private final Hello hello;
         private final long origin;
+        private final Connection connection;
         private final Lane lane;
         private final Timer timeout;
         private @Nullable Session session;
 
         Visit(Connection connection, NoiseChannel.Answer answer, Hello hello, long origin) {
+            this.connection = connection;
             this.hello = hello;
             this.origin = origin;
             lane = new Lane(parts.timers, parts.random, connection, answer.channel(), this);
             timeout = parts.timers.after(CONFIRM_MILLIS, this::close);
-            if (unconfirmed.size() == MAX_UNCONFIRMED) unconfirmed.getFirst().close();
+            if (unconfirmed.size() == limits.unconfirmed())
+                unconfirmed.getFirst().close();
             unconfirmed.add(this);
             connection.send(answer.response());
         }
@@ -189,6 +177,7 @@ final class Bridge {
                 session = sessionOf(hello, origin);
                 session.add(lane);
             } catch (IOException _) {
+                connection.closeAsFull();
                 lane.close();
             }
         }

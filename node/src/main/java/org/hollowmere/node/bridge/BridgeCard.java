@@ -84,11 +84,16 @@ public record BridgeCard(byte[] key, URI site, List<Endpoint> addresses, String 
         return PREFIX + Base32.encode(withChecksum(out.toBytes(), crypto));
     }
 
+    /** Of its WebSocket. */
+    public String revealUrl(Crypto crypto) {
+        return (hasTls() ? "wss://" : "ws://") + site.getRawAuthority() + pathOf(key, crypto);
+    }
+
     public boolean hasTls() {
         return site.getScheme().equals("https");
     }
 
-    int port() {
+    public int port() {
         if (site.getPort() >= 0) return site.getPort();
         return hasTls() ? 443 : 80;
     }

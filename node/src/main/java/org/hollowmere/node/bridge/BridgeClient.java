@@ -60,12 +60,6 @@ final class BridgeClient implements Lane.Listener {
 
     private static final int CHECK_MILLIS = 250;
 
-    @FunctionalInterface
-    interface Dialler {
-        /** {@code hello} goes with the request to upgrade. The listener is not called before this returns. */
-        Connection dial(Route route, byte[] hello, Connection.Listener listener) throws IOException;
-    }
-
     private final Timers timers;
     private final Crypto crypto;
     private final RandomGenerator random;

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Bridge} on real sockets. It speaks plain HTTP, to the web server or pluggable transport in front of it. */
 public final class BridgeServer implements AutoCloseable {
-    /** What the bridge may keep, and as many again as are unconfirmed, for requests. Any more are closed at once. */
-    private static final int MAX_CONNECTIONS = Session.MAX_LANES * Bridge.MAX_SESSIONS + 2 * Bridge.MAX_UNCONFIRMED;
-
     private static final int STATUS_SECONDS = 5;
 
     /** The site's block sends this header, by which the bridge knows that it is up to date. */
@@ -33,20 +30,23 @@ public final class BridgeServer implements AutoCloseable {
     private final Bridge bridge;
     private final String path;
     private final InetSocketAddress address;
+    private final int maxConnections;
     private int connections;
 
-    /**
-     * @param sendFrom the address of its UDP ports, or null for any
-     * @param limitKbit for all that it passes on, in both directions
-     */
+    /** {@code sendFrom} is the address of its UDP ports, or null for any. */
     public BridgeServer(
-            InetSocketAddress listen, @Nullable InetAddress sendFrom, byte[] secret, Internet internet, int limitKbit)
+            InetSocketAddress listen,
+            @Nullable InetAddress sendFrom,
+            byte[] secret,
+            Internet internet,
+            BridgeLimits limits)
             throws IOException {
         Crypto crypto = new SodiumCrypto();
         path = BridgeCard.pathOf(crypto.agreementPublic(secret), crypto);
         UdpPort.Opener ports = (preferred, receiver) -> new NioUdpPort(thread, sendFrom, preferred, receiver);
         var parts = new Bridge.Parts(thread.timers(), crypto, new KeystreamRandom(crypto), internet, ports);
-        bridge = new Bridge(parts, secret, limitKbit);
+        bridge = new Bridge(parts, secret, limits);
+        maxConnections = limits.connections();
         ChannelFuture bound = new ServerBootstrap()
                 .group(thread.loop())
                 .channel(NioServerSocketChannel.class)
@@ -90,7 +90,7 @@ public final class BridgeServer implements AutoCloseable {
         @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on when it is closed.
         protected void initChannel(SocketChannel channel) {
             channel.closeFuture().addListener(_ -> connections--);
-            if (++connections > MAX_CONNECTIONS) channel.close();
+            if (++connections > maxConnections) channel.close();
             else channel.pipeline().addLast(new HttpServerCodec(), new UpgradeGate(thread, bridge, path));
         }
     }

@@ -34,7 +34,7 @@ public record BridgeStatus(int sessions, int maxSessions, List<Warning> warnings
         FULL(true, "The bridge is full, and refuses newcomers. Another bridge, on another subnet, would serve them."),
         OLD_SITE_BLOCK(
                 true,
-                "The site has an outdated block for this bridge, and logs users' addresses while the bridge is stopped or full. Replace it with what `hollowmere bridge nginx` prints, and reload nginx."),
+                "The site has an outdated block for this bridge, and logs users' addresses while the bridge is stopped. Replace it with what `hollowmere bridge nginx` prints, and reload nginx."),
         AT_LIMIT(false, "Packets are being dropped to stay within --limit-kbit. Raise it if the line has room.");
 
         private final boolean trouble;

@@ -58,7 +58,7 @@ public final class BridgeTransport implements Transport {
 
     private final Endpoint endpoint;
     private final List<Endpoint> addresses;
-    private final EventThread thread = new EventThread(this::publish);
+    private final WebSockets.Loop thread;
     private final BridgeClient client;
     private final CompletableFuture<Void> firstOutcome = new CompletableFuture<>();
     private final Queue<Parcel> received = new ArrayBlockingQueue<>(MAX_RECEIVED);
@@ -78,13 +78,15 @@ public final class BridgeTransport implements Transport {
         endpoint = knowsIpv6 ? new Endpoint(0, 0, 0) : Endpoint.ipv4(0, 0);
         addresses = bridges.addresses();
         var crypto = new SodiumCrypto();
+        WebSockets sockets = WebSockets.linked();
+        thread = sockets.start(crypto, this::publish);
         client = new BridgeClient(
                 thread.timers(),
                 crypto,
                 new KeystreamRandom(crypto),
-                bridges.routes(),
+                sockets.routesTo(bridges),
                 secret,
-                new WebSocketDialler(thread, crypto),
+                thread,
                 this::onParcel);
     }
 

@@ -73,7 +73,8 @@ public final class Bridges {
             try {
                 if (!isProxyLine(line)) cards.add(BridgeCard.parse(line.toLowerCase(Locale.ROOT), crypto));
                 else if (proxy == null)
-                    proxy = Proxy.parse(line.substring(PROXY.length()).strip());
+                    proxy = WebSockets.linked()
+                            .parseProxy(line.substring(PROXY.length()).strip());
                 else throw new Malformed("there can be only one proxy");
                 if (cards.size() > MAX_CARDS) throw new Malformed("there can be at most " + MAX_CARDS + " bridges");
             } catch (Malformed e) {
@@ -105,6 +106,10 @@ public final class Bridges {
     /** What {@link #parse} makes these bridges of again. They may have a proxy's password. */
     public List<String> revealLines() {
         return lines;
+    }
+
+    public List<BridgeCard> cards() {
+        return cards;
     }
 
     /** With port 0. */

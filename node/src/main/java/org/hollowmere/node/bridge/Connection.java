@@ -3,8 +3,17 @@ package org.hollowmere.node.bridge;
 import org.hollowmere.core.wire.Malformed;
 
 /** One WebSocket, which carries whole messages in order. */
-interface Connection {
+public interface Connection {
     String UNREACHABLE = "it cannot be reached, or refuses connections";
+    String IMPOSTOR = "what answered is not the bridge that the card names";
+
+    String FULL = "it is full";
+
+    /** The status of a Close frame that means {@link #FULL}: "try again later". */
+    int FULL_STATUS = 1013;
+
+    /** The longest message. */
+    int MAX_BYTES = BridgeRecord.MAX_SIZE;
 
     interface Listener {
         /** If this throws, the connection is closed. */
@@ -20,4 +29,9 @@ interface Connection {
     boolean isWritable();
 
     void close();
+
+    /** For a bridge. The other end is told why. */
+    default void closeAsFull() {
+        close();
+    }
 }

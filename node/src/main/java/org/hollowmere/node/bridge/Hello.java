@@ -35,6 +35,10 @@ record Hello(byte[] session, byte[] claim) {
         return HexFormat.of().formatHex(session);
     }
 
+    String claimName() {
+        return HexFormat.of().formatHex(claim);
+    }
+
     /** Stands for the client's address, where the bridge is not told that. */
     long standInForAddress() {
         return Bytes.i64(session, 0);

@@ -13,7 +13,7 @@ import org.hollowmere.core.wire.Malformed;
  *
  * @param user empty if it needs none
  */
-record Proxy(boolean socks, InetSocketAddress address, String user, String password) {
+public record Proxy(boolean socks, InetSocketAddress address, String user, String password) {
     /** What SOCKS5 has room for. */
     private static final String CREDENTIAL = "[ -~]{0,255}";
 

@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One way to connect to one bridge.
  *
- * @param target a name only if there is a proxy to look it up
+ * @param target a name only if there is a proxy or a browser to look it up
  */
-record Route(
+public record Route(
         BridgeCard card, InetSocketAddress target, @Nullable Proxy proxy) {
     @Override
     public String toString() {

@@ -1,10 +1,8 @@
 package org.hollowmere.node.bridge;
 
 import java.io.IOException;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.time.Timer;
@@ -29,6 +27,12 @@ final class Session implements Lane.Listener {
     /** With no connection, it keeps its port and its relays until they have given up its links. */
     static final int LINGER_MILLIS = 30_000;
 
+    interface Listener {
+        void onConnectionsChanged(Session session);
+
+        void onEnded(Session session);
+    }
+
     private final Timers timers;
     private final BridgeMeter meter;
     private final Lanes lanes = new Lanes();
@@ -37,35 +41,39 @@ final class Session implements Lane.Listener {
     private final TokenBucket up;
     private final TokenBucket down;
     private final LongPredicate bridgeQuota;
-    private final Consumer<Session> onEnded;
+    private final Listener listener;
     private final Timer review;
 
     /** Those that arrived in this turn, which the port's reading bounds. */
     private final List<Parcel> forClient = new ArrayList<>();
 
-    private final byte[] claim;
+    private final String claimName;
     private long origin;
 
     /** {@code bridgeQuota} takes one packet from an origin's share of the whole bridge's. */
     Session(
             Bridge.Parts parts,
             BridgeMeter meter,
-            byte[] claim,
+            String claimName,
             int preferredPort,
             LongPredicate bridgeQuota,
-            Consumer<Session> onEnded)
+            Listener listener)
             throws IOException {
         timers = parts.timers();
         this.meter = meter;
-        this.claim = claim;
+        this.claimName = claimName;
         this.bridgeQuota = bridgeQuota;
-        this.onEnded = onEnded;
+        this.listener = listener;
         up = new TokenBucket(timers, PACKETS_PER_SECOND, PACKETS_PER_SECOND / 2.0);
         down = new TokenBucket(timers, PACKETS_PER_SECOND, PACKETS_PER_SECOND / 2.0);
         port = parts.ports().open(preferredPort, this::onPacket);
         filter = new RelayFilter(
                 timers, parts.crypto(), parts.random(), parts.internet(), this::toRelay, this::toClient);
         review = timers.after(LINGER_MILLIS, this::review);
+    }
+
+    String claimName() {
+        return claimName;
     }
 
     /** Stands for the address that it came from. */
@@ -86,20 +94,22 @@ final class Session implements Lane.Listener {
      * Whether a new run with this claim may take over. It may not while the old run is heard from, since machines that
      * were copied from one image can have one claim. If it may, the old run's connections are closed.
      */
-    boolean yieldsTo(byte[] other) {
-        if (!MessageDigest.isEqual(claim, other)
-                || lanes.all().stream().anyMatch(lane -> lane.silentMillis() < ALIVE_MILLIS)) return false;
-        lanes.all().forEach(lanes::remove);
+    boolean yieldsToNewRun() {
+        if (lanes.all().stream().anyMatch(lane -> lane.silentMillis() < ALIVE_MILLIS)) return false;
+        lanes.all().forEach(this::remove);
         return true;
     }
 
     void add(Lane lane) {
         if (lanes.all().size() == MAX_LANES) lanes.remove(lanes.all().getFirst());
         lanes.add(lane);
+        listener.onConnectionsChanged(this);
     }
 
     void remove(Lane lane) {
+        if (!lanes.all().contains(lane)) return; // It has been closed at this end, perhaps with the whole session.
         lanes.remove(lane);
+        listener.onConnectionsChanged(this);
         if (!isConnected()) review.after(LINGER_MILLIS);
     }
 
@@ -107,7 +117,7 @@ final class Session implements Lane.Listener {
         lanes.all().forEach(lanes::remove);
         review.cancel();
         port.close();
-        onEnded.accept(this);
+        listener.onEnded(this);
     }
 
     @Override

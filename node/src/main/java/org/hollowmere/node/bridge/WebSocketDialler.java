@@ -22,8 +22,8 @@ import javax.net.ssl.SSLParameters;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.wire.Base32;
 
-/** Opens WebSockets to bridges. It never looks up a name, and sets no time limits: the caller does. */
-final class WebSocketDialler implements BridgeClient.Dialler {
+/** Opens WebSockets to bridges. It never looks up a name. */
+final class WebSocketDialler implements Dialler {
     private static final long NO_TIMEOUT_MILLIS = 3_600_000;
 
     private final EventThread thread;
@@ -67,9 +67,8 @@ final class WebSocketDialler implements BridgeClient.Dialler {
     }
 
     private WebSocketClientProtocolConfig upgradeFor(BridgeCard card, byte[] hello) {
-        String scheme = card.hasTls() ? "wss://" : "ws://";
         return WebSocketClientProtocolConfig.newBuilder()
-                .webSocketUri(scheme + card.site().getRawAuthority() + BridgeCard.pathOf(card.key(), crypto))
+                .webSocketUri(card.revealUrl(crypto))
                 .subprotocol(Base32.encode(hello))
                 .maxFramePayloadLength(BridgeRecord.MAX_SIZE)
                 .handshakeTimeoutMillis(NO_TIMEOUT_MILLIS)

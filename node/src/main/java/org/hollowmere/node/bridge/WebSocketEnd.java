@@ -61,6 +61,11 @@ final class WebSocketEnd extends SimpleChannelInboundHandler<WebSocketFrame> imp
     }
 
     @Override
+    public void closeAsFull() {
+        closeWith(new CloseWebSocketFrame(FULL_STATUS, ""));
+    }
+
+    @Override
     protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
         if (frame instanceof PongWebSocketFrame) return;
         if (frame instanceof PingWebSocketFrame) {
@@ -68,7 +73,8 @@ final class WebSocketEnd extends SimpleChannelInboundHandler<WebSocketFrame> imp
                 channel.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
             return;
         }
-        if (frame instanceof CloseWebSocketFrame) {
+        if (frame instanceof CloseWebSocketFrame last) {
+            if (last.statusCode() == FULL_STATUS) thread.execute(() -> fail(FULL));
             closeWith(frame.retainedDuplicate()); // RFC 6455, section 5.5.1.
             return;
         }
@@ -81,7 +87,7 @@ final class WebSocketEnd extends SimpleChannelInboundHandler<WebSocketFrame> imp
             try {
                 if (listener != null) listener.onMessage(message);
             } catch (Malformed _) {
-                fail("what answered is not the bridge that the card names");
+                fail(IMPOSTOR);
             }
         });
     }
@@ -125,7 +131,7 @@ final class WebSocketEnd extends SimpleChannelInboundHandler<WebSocketFrame> imp
         return switch (cause) {
             case ProxyConnectException _ -> "the proxy would not connect to it, or wants another password";
             case WebSocketHandshakeException _, TooLongFrameException _ ->
-                "its site answered, but the bridge behind it is off or full, or something in between forbids WebSockets";
+                "its site answered, but the bridge behind it is off, or something in between forbids WebSockets";
             case SSLException _ -> "no TLS connection could be made";
             case SocketException _ when proxied -> "the proxy cannot be reached";
             case IOException _, UnsupportedAddressTypeException _ -> UNREACHABLE;

@@ -9,11 +9,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.link.NoiseChannel;
 import org.hollowmere.core.wire.Base32;
+import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.bridge.BridgeStatus.Counter;
@@ -33,7 +36,7 @@ class BridgeServerTest {
 
     BridgeServerTest() throws IOException, Malformed {
         var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        server = new BridgeServer(loopback, null, new byte[Crypto.KEY], Internet.TESTNET, 1_000);
+        server = new BridgeServer(loopback, null, new byte[Crypto.KEY], Internet.TESTNET, BridgeLimits.of(1_000));
         socket = new Socket(loopback.getAddress(), server.address().getPort());
         byte[] payload = new Hello(new byte[Hello.TOKEN], new byte[Hello.TOKEN]).toBytes();
         hello = Base32.encode(new NoiseChannel.Dial(crypto, new SplittableRandom(1), key, payload).message());
@@ -79,6 +82,33 @@ class BridgeServerTest {
         ask("Sec-WebSocket-Protocol: " + hello, "X-Real-IP: 192.0.2.1");
 
         assertThat(server.status().orElseThrow().warnings()).containsExactly(Warning.OLD_SITE_BLOCK);
+    }
+
+    @Test
+    void aFullBridgeSaysSoToThoseWhoHaveItsCard() throws Exception {
+        var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        var thread = new EventThread(() -> {});
+        try (var full =
+                new BridgeServer(loopback, null, new byte[Crypto.KEY], Internet.TESTNET, new BridgeLimits(1, 0))) {
+            var card = BridgeCard.of(key, "http://127.0.0.1", List.of(Endpoint.ipv4(0x7f000001, 0)), "");
+            var told = new CompletableFuture<String>();
+            var _ = new WebSocketDialler(thread, crypto)
+                    .dial(new Route(card, full.address(), null), Base32.decode(hello), new Connection.Listener() {
+                        @Override
+                        public void onMessage(byte[] message) {
+                            told.complete("it was let in");
+                        }
+
+                        @Override
+                        public void onClosed(String why) {
+                            told.complete(why);
+                        }
+                    });
+
+            assertThat(told.join()).isEqualTo("it is full");
+        } finally {
+            thread.close(() -> {});
+        }
     }
 
     /** Returns the head of the answer. */

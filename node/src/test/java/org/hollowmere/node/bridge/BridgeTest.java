@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a bridge lets its clients, and strangers, do. */
 class BridgeTest {
+    private static final BridgeLimits USUAL = BridgeLimits.of(1);
     private static final int OFFER = 0x18;
     private static final int REQUEST = 0x19;
     private static final int BACKUP = 0x1a;
@@ -147,34 +148,34 @@ class BridgeTest {
         }
 
         assertThat(replays.stream().filter(wire -> wire.server.isWritable()).count())
-                .isEqualTo(Bridge.MAX_UNCONFIRMED);
+                .isEqualTo(USUAL.unconfirmed());
     }
 
     @Test
     void oneAddressHasOnlySoManySessions() throws Malformed {
         Endpoint office = network.newEndpoint();
-        for (int i = 0; i < 2 * Bridge.SESSIONS_PER_ADDRESS; i++) connected(office, Bytes.random(network.random, 32));
+        for (int i = 0; i < 2 * USUAL.sessionsPerAddress(); i++) connected(office, Bytes.random(network.random, 32));
 
-        assertThat(bridge().connectedSessions()).isEqualTo(Bridge.SESSIONS_PER_ADDRESS);
+        assertThat(bridge().status().sessions()).isEqualTo(USUAL.sessionsPerAddress());
         assertThat(connected().reach(relay)).isLessThan(200);
     }
 
     @Test
     void aSessionThatIsResumedCountsForItsNewAddress() {
         var users = new ArrayList<User>();
-        while (users.size() < 2 * Bridge.SESSIONS_PER_ADDRESS) users.add(connected());
+        while (users.size() < 2 * USUAL.sessionsPerAddress()) users.add(connected());
         Endpoint office = network.newEndpoint();
         users.forEach(user -> user.address = office);
         site.resetConnections();
         network.run(5_000);
 
-        assertThat(bridge().connectedSessions()).isEqualTo(Bridge.SESSIONS_PER_ADDRESS);
+        assertThat(bridge().status().sessions()).isEqualTo(USUAL.sessionsPerAddress());
     }
 
     @Test
     void aFullBridgeRefusesNewcomersUntilSomeoneLeaves() throws Malformed {
         var users = new ArrayList<User>();
-        while (users.size() < Bridge.MAX_SESSIONS) users.add(connected());
+        while (users.size() < USUAL.sessions()) users.add(connected());
         User late = connected();
         assertThat(late.client.isConnected()).isFalse();
 
@@ -280,7 +281,7 @@ class BridgeTest {
     @Test
     void itsStatusTellsTheReasonsForRefusalsApart() {
         Endpoint office = network.newEndpoint();
-        for (int i = 0; i <= Bridge.SESSIONS_PER_ADDRESS; i++) connected(office, Bytes.random(network.random, 32));
+        for (int i = 0; i <= USUAL.sessionsPerAddress(); i++) connected(office, Bytes.random(network.random, 32));
         assertThat(bridge().admit(new byte[100], null)).isEmpty();
         assertThat(bridge().status().inTrouble()).isFalse();
         assertThat(bridge().status().counters())
@@ -289,7 +290,7 @@ class BridgeTest {
         assertThat(bridge().status().counters().get(Counter.REFUSED_ADDRESS_LIMIT))
                 .isPositive();
 
-        while (bridge().status().sessions() < Bridge.MAX_SESSIONS) connected();
+        while (bridge().status().sessions() < USUAL.sessions()) connected();
         connected();
         assertThat(bridge().status().warnings()).containsExactly(Warning.FULL);
         assertThat(bridge().status().counters().get(Counter.REFUSED_FULL)).isPositive();

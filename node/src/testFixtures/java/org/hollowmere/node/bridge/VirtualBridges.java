@@ -122,7 +122,9 @@ final class VirtualBridges {
 
         void start() {
             bridge = new Bridge(
-                    new Bridge.Parts(timers, crypto, random, Internet.PUBLIC, this::open), secret, limitKbit);
+                    new Bridge.Parts(timers, crypto, random, Internet.PUBLIC, this::open),
+                    secret,
+                    BridgeLimits.of(limitKbit));
         }
 
         void kill() {

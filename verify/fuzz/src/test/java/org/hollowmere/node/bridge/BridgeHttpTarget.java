@@ -40,7 +40,10 @@ public final class BridgeHttpTarget implements Target {
         UdpPort.Opener noPort = (_, _) -> {
             throw new AssertionError("a session without a sealed record");
         };
-        bridge = new Bridge(new Bridge.Parts(thread.timers(), crypto, random, Internet.PUBLIC, noPort), secret, 10_000);
+        bridge = new Bridge(
+                new Bridge.Parts(thread.timers(), crypto, random, Internet.PUBLIC, noPort),
+                secret,
+                BridgeLimits.of(10_000));
         byte[] key = crypto.agreementPublic(secret);
         path = BridgeCard.pathOf(key, crypto);
         byte[] payload = new Hello(new byte[Hello.TOKEN], new byte[Hello.TOKEN]).toBytes();

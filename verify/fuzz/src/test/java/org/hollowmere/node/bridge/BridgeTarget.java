@@ -39,8 +39,8 @@ public final class BridgeTarget implements Target {
     private final List<Client> clients = new ArrayList<>();
     private final List<Port> ports = new ArrayList<>();
     private final Set<Endpoint> haveSpoken = new HashSet<>();
-    private final Bridge bridge =
-            new Bridge(new Bridge.Parts(timers, crypto, random, Internet.PUBLIC, this::open), secret, 10_000);
+    private final Bridge bridge = new Bridge(
+            new Bridge.Parts(timers, crypto, random, Internet.PUBLIC, this::open), secret, BridgeLimits.of(10_000));
 
     @Override
     public void run(Input in) throws Malformed {

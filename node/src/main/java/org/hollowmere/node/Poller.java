@@ -1,0 +1,18 @@
+package org.hollowmere.node;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.SelectableChannel;
+import java.nio.channels.SelectionKey;
+
+/** Where a router's thread waits. Closing it closes every registered channel. */
+public interface Poller extends Closeable {
+    /** Waits for at most so long, which may be zero or less. It serves each ready channel, after running {@code first}. */
+    void poll(long millis, Runnable first) throws IOException;
+
+    /** Ends the present or the next wait. Any thread may call it. */
+    void wake();
+
+    /** As {@link Reactor#register}. */
+    SelectionKey register(SelectableChannel channel, int interest, RouterLoop.Handler handler) throws IOException;
+}

@@ -1,0 +1,8 @@
+package org.hollowmere.web.jdk.text;
+
+public enum BrowserNormalizer$Form {
+    NFD,
+    NFC,
+    NFKD,
+    NFKC
+}

@@ -1,0 +1,3 @@
+package org.hollowmere.web.jdk.util.concurrent;
+
+public class BrowserTimeoutException extends Exception {}

@@ -1,0 +1,7 @@
+package org.hollowmere.web.jdk.util.concurrent.locks;
+
+public interface BrowserLock {
+    void lock();
+
+    void unlock();
+}

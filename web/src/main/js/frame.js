@@ -1,0 +1,30 @@
+// Runs in each page's frame. It starts the scripts that the page names, and hands its forms and links to the window.
+
+const { scripts, navigate, save } = frameElement.browser;
+
+const SCRIPTS = {
+  "page.js": () => import("pages/page.js"),
+  "composer.js": () => import("pages/composer.js"),
+  "source.js": () => import("pages/source.js"),
+};
+
+// These listen on the window, and so come after the page's own listeners.
+addEventListener("submit", (event) => {
+  if (event.defaultPrevented) return;
+  event.preventDefault();
+  const { target: form, submitter } = event;
+  const action = submitter?.getAttribute("formaction") ?? form.getAttribute("action");
+  navigate(action, { method: "POST", body: new URLSearchParams(new FormData(form, submitter)) });
+});
+
+addEventListener("click", (event) => {
+  const link = event.target.closest("a[href]");
+  if (!link || event.defaultPrevented) return;
+  event.preventDefault();
+  (link.hasAttribute("download") ? save : navigate)(link.getAttribute("href"));
+});
+
+(async () => {
+  for (const name of scripts) await SCRIPTS[name]();
+  if (document.getElementById("scan")) await import("./scan.js");
+})();

@@ -1,0 +1,74 @@
+// The module in sdk/web. Its other half is the package org.hollowmere.web.sdk.
+
+import workerSource from "worker-source";
+
+const JOIN_MILLIS = 45_000;
+
+const failure = (outcome, reason) => Object.assign(new Error(`The message failed: ${reason}.`), { outcome, reason });
+
+export function open({ routers = "", bridges = "", testnet = false, onMessage }) {
+  const worker = new Worker(URL.createObjectURL(new Blob([workerSource], { type: "text/javascript" })));
+  const unsettled = new Map();
+  // For each stream, whether all its earlier messages have been handled.
+  const handling = new Map();
+  let lastId = 0;
+  let closed = false;
+
+  function close() {
+    closed = true;
+    worker.terminate();
+    unsettled.forEach(({ reject }) => reject(failure("unknown", "closed")));
+    unsettled.clear();
+  }
+
+  function send(to, data) {
+    if (typeof data !== "string" && !(data instanceof Uint8Array)) return Promise.reject(new TypeError("Send a string or a Uint8Array."));
+    if (closed) return Promise.reject(failure("not_delivered", "closed"));
+    return new Promise((resolve, reject) => {
+      unsettled.set(++lastId, { resolve, reject });
+      worker.postMessage({ op: "send", id: lastId, to: String(to), data: typeof data === "string" ? new TextEncoder().encode(data) : data });
+    });
+  }
+
+  // Past its deadline, its sender may have been told that it failed.
+  async function handOver({ stream, seq, from, data, deadline }) {
+    try {
+      if (closed || Date.now() >= deadline) throw new Error("too late");
+      await onMessage({ from, data: new Uint8Array(data.buffer) });
+      worker.postMessage({ op: "ack", stream, seq });
+      return true;
+    } catch {
+      worker.postMessage({ op: "abort", stream });
+      return false;
+    }
+  }
+
+  function receive(message) {
+    const handled = (handling.get(message.stream) ?? Promise.resolve(true)).then((sofar) => sofar && handOver(message));
+    handling.set(message.stream, handled);
+  }
+
+  return new Promise((resolve, reject) => {
+    const stop = (why) => {
+      close();
+      reject(new Error(why));
+    };
+    const timeout = setTimeout(stop, JOIN_MILLIS, "The network cannot be reached.");
+    worker.onerror = () => stop("The router has stopped. It needs WebAssembly.");
+    worker.onmessage = ({ data }) => {
+      if (data.event === "ready") {
+        clearTimeout(timeout);
+        resolve({ address: data.address, send, close });
+      } else if (data.event === "stopped") stop(data.why);
+      else if (data.event === "message") receive(data);
+      else if (data.event === "closed") handling.delete(data.stream);
+      else {
+        const outcome = unsettled.get(data.id);
+        unsettled.delete(data.id);
+        if (data.event === "delivered") outcome?.resolve();
+        else outcome?.reject(failure(data.outcome, data.reason));
+      }
+    };
+    worker.postMessage({ routers, bridges, testnet, publish: onMessage !== undefined });
+  });
+}

@@ -1,0 +1,47 @@
+// node test/sdk.js TESTNET: a web application exchanges messages and receipts with the testnet's routers.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { Tab, hollowmere, launch, root, serve } from "./rig.js";
+
+const [testnet] = process.argv.slice(2);
+const read = (...path) => readFileSync(join(...path), "utf8");
+const browser = await launch("chromium");
+after(() => browser.close());
+const { page } = await Tab.open(browser, (await serve(join(root, "sdk/web/package.json"))).url);
+
+const address = await page.evaluate(async (source, network) => {
+  const { open } = await import(URL.createObjectURL(new Blob([source], { type: "text/javascript" })));
+  window.open = (more) => open({ ...network, ...more });
+  window.inbox = [];
+  const onMessage = ({ data }) => {
+    const text = new TextDecoder().decode(data.subarray(0, 20));
+    if (text === "refuse this") throw new Error("refused");
+    inbox.push(`${text} ${data.length}`);
+  };
+  [window.reader, window.writer] = await Promise.all([window.open({ onMessage }), window.open()]);
+  return reader.address;
+}, read(root, "sdk/web/hollowmere.js"), { routers: read(testnet, "bootstrap"), bridges: read(testnet, "bridge"), testnet: true });
+
+const outcomeOf = (to, text, length) => page.evaluate((...words) =>
+  writer.send(words[0], words[1].padEnd(words[2] ?? 0)).then(() => "delivered", (error) => `${error.outcome} ${error.reason}`), to, text, length);
+
+test("a program's message is delivered once the application has it", async () => {
+  await hollowmere("send", address, "from a program", "--data", join(testnet, "6"));
+  assert.deepEqual(await page.evaluate(() => inbox.splice(0)), ["from a program 14"]);
+});
+
+test("more than a window's worth arrives once each, in order", async () => {
+  const sizes = [...Array(40).keys()].map((number) => 100_000 + number);
+  await page.evaluate((all) => Promise.all(all.map((size) => writer.send(reader.address, "x".repeat(size)))), sizes);
+  assert.deepEqual(await page.evaluate(() => inbox.splice(0)), sizes.map((size) => `${"x".repeat(20)} ${size}`));
+});
+
+test("what the application refuses, or cannot be sent, gets no receipt", async () => {
+  assert.match(await outcomeOf(address, "refuse this"), /^(unknown|not_delivered) /);
+  assert.equal(await outcomeOf("nobody", "Hello"), "not_delivered bad_address");
+  assert.equal(await outcomeOf(address, "", 2 ** 20 + 1), "not_delivered too_large");
+  assert.match(await page.evaluate(() => window.open({ bridges: "none" }).catch(String)), /Line 1 of the option bridges/);
+});
