@@ -1,14 +1,17 @@
-# In Firefox, the web page can stall while it reads a message's files
+# In Firefox, the web page could stall at a visit's first proof of work
 
     Findings: new
-    Status: open
-    Test: web/test/journey.js with firefox-esr, which fails only sometimes
+    Status: fixed
+    Test: web/test/hashers.js
     Found by: the page's own journey
 
-On a loaded machine, the journey's first test stayed at "Encrypting your files: 242.6 kB of 485.1 kB" for the 45 s that it waited, with no error. The message had two cleaned copies, and two originals that the worker reads in slices from the frame. The page did not say that it was sent.
-That was one of four runs of that test in Firefox since `MonitorPatch`. An earlier run waited 180 s at the same Send, and left no record of what the page said. Chromium has never done it.
+A Send stayed at "Encrypting your files: 242.6 kB of 485.1 kB" for good, with no error, in about one journey of four.
 
-**The cause is not known.** The loop in `composer.js` awaits `slice().arrayBuffer()` in the frame, and then the worker awaits the same on the request's blob (`Blobs`). One of those promises may never settle, or a thread may miss its wake-up in `BrowserFiles`, on `BrowserSemaphore`.
-Log each request's id in `server.js`, and run `web/check firefox-esr firefox-esr …` beside a busy process. Posting an `ArrayBuffer` in place of a blob would rule out the second promise.
+**The cause.** The worker that runs Java started its own workers for Argon2id, several at once for a proof of work. In Firefox 153, `new Worker` inside a worker sometimes never returns. The whole worker then stands still, with its router.
+A page of six lines that starts three workers from a worker hung in 5 of 26 tries. It has not been reported to Mozilla yet.
 
-**The page must not be offered, and its step must not join `./check`, until this is mended.**
+**The cure.** Only the window starts workers (`workers.js`), and it passes each job on. The test starts 30 routers that each ask for four hashes at once. It failed before the change.
+The window also ignored the deadline of the pages' own check that the program is alive, so a worker that hung was never reported. It now honours it.
+
+**How it was found.** The words on the screen were a false lead: they were only the last report before the proof began. Both guesses about reading files were wrong, and 54,000 reads of blobs had no stall.
+A log of the window's messages showed that even `state` went unanswered, and only in a visit's first Send. `gdb` showed the worker's thread asleep, and not in a loop. A message before and after `new Worker` gave the line.

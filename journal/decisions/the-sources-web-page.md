@@ -58,11 +58,9 @@ The default stays 256: at six of nginx's connections each, 5,000 users would tak
 ## Stalls in Firefox
 
 Four journeys in Firefox waited in vain for a receipt. A wake lock was the first guess, and concurrent requests for one all settled, so that was wrong. Two stalls came right after a download. The one that left a record showed that Send had never been pressed, probably because the downloads panel takes the keyboard. With the panel off, that test has passed in the one run that reached it.
-The other two were in a Send with files, and that is [an open bug](../bugs/send-stalls-in-firefox.md).
+The other two were in a Send with files, and were [a hang of Firefox's](../bugs/send-stalls-in-firefox.md).
 
 ## What is left
-
-First that bug. Then:
 
 1. **Nobody else has tried to make it leak or lie**, and no real phone, Safari or Tor Browser has run it. Stretching a phrase takes about 400 MiB, which a phone may refuse.
 2. `sdk/web` has throwaway addresses and plain messages only: no lasting keys, drops or kinds of receipt, and no fault test.

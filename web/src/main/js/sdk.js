@@ -1,22 +1,22 @@
 // The module in sdk/web. Its other half is the package org.hollowmere.web.sdk.
 
-import workerSource from "worker-source";
+import { startJava } from "./workers.js";
 
 const JOIN_MILLIS = 45_000;
 
 const failure = (outcome, reason) => Object.assign(new Error(`The message failed: ${reason}.`), { outcome, reason });
 
 export function open({ routers = "", bridges = "", testnet = false, onMessage }) {
-  const worker = new Worker(URL.createObjectURL(new Blob([workerSource], { type: "text/javascript" })));
   const unsettled = new Map();
   // For each stream, whether all its earlier messages have been handled.
   const handling = new Map();
+  let java;
   let lastId = 0;
   let closed = false;
 
   function close() {
     closed = true;
-    worker.terminate();
+    java.stop();
     unsettled.forEach(({ reject }) => reject(failure("unknown", "closed")));
     unsettled.clear();
   }
@@ -26,7 +26,7 @@ export function open({ routers = "", bridges = "", testnet = false, onMessage })
     if (closed) return Promise.reject(failure("not_delivered", "closed"));
     return new Promise((resolve, reject) => {
       unsettled.set(++lastId, { resolve, reject });
-      worker.postMessage({ op: "send", id: lastId, to: String(to), data: typeof data === "string" ? new TextEncoder().encode(data) : data });
+      java.post({ op: "send", id: lastId, to: String(to), data: typeof data === "string" ? new TextEncoder().encode(data) : data });
     });
   }
 
@@ -35,10 +35,10 @@ export function open({ routers = "", bridges = "", testnet = false, onMessage })
     try {
       if (closed || Date.now() >= deadline) throw new Error("too late");
       await onMessage({ from, data: new Uint8Array(data.buffer) });
-      worker.postMessage({ op: "ack", stream, seq });
+      java.post({ op: "ack", stream, seq });
       return true;
     } catch {
-      worker.postMessage({ op: "abort", stream });
+      java.post({ op: "abort", stream });
       return false;
     }
   }
@@ -54,8 +54,8 @@ export function open({ routers = "", bridges = "", testnet = false, onMessage })
       reject(new Error(why));
     };
     const timeout = setTimeout(stop, JOIN_MILLIS, "The network cannot be reached.");
-    worker.onerror = () => stop("The router has stopped. It needs WebAssembly.");
-    worker.onmessage = ({ data }) => {
+    const onFailure = () => stop("The router has stopped. It needs WebAssembly.");
+    const onEvent = (data) => {
       if (data.event === "ready") {
         clearTimeout(timeout);
         resolve({ address: data.address, send, close });
@@ -69,6 +69,6 @@ export function open({ routers = "", bridges = "", testnet = false, onMessage })
         else outcome?.reject(failure(data.outcome, data.reason));
       }
     };
-    worker.postMessage({ routers, bridges, testnet, publish: onMessage !== undefined });
+    java = startJava({ routers, bridges, testnet, publish: onMessage !== undefined }, { onMessage: onEvent, onFailure });
   });
 }

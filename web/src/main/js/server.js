@@ -1,28 +1,35 @@
 // Starts the worker, and makes it look like a web server. Its other half is TabExchange.java.
 
-import workerSource from "worker-source";
+import { startJava } from "./workers.js";
 
 export function startServer(settings, onFailure) {
-  const worker = new Worker(URL.createObjectURL(new Blob([workerSource], { type: "text/javascript" })));
   const waiting = new Map();
+  const java = startJava(settings, {
+    onMessage: (answer) => waiting.get(answer.id)?.(answer),
+    onFailure() {
+      stop();
+      onFailure();
+    },
+  });
   let lastId = 0;
   let stopped = false;
 
   function stop() {
     stopped = true;
-    worker.terminate();
+    java.stop();
     waiting.forEach((answer) => answer({}));
   }
 
   // As fetch, but it follows redirects only to pages of its own.
-  async function request(address, { method = "GET", body } = {}) {
+  async function request(address, { method = "GET", body, signal } = {}) {
     const [, path, query] = /^(?:\.\/)?([^?#]*)\??([^#]*)/.exec(address);
     const isForm = body?.constructor.name === "URLSearchParams"; // It may be from a frame, which has classes of its own.
     const headers = { "accept-language": navigator.languages.join(), "content-type": isForm ? "application/x-www-form-urlencoded" : "" };
     const id = ++lastId;
     const answer = stopped ? {} : await new Promise((resolve) => {
       waiting.set(id, resolve);
-      worker.postMessage({ id, method, path, query, headers, body: new Blob([isForm ? body.toString() : body ?? ""]) });
+      signal?.addEventListener("abort", () => resolve({}));
+      java.post({ id, method, path, query, headers, body: new Blob([isForm ? body.toString() : body ?? ""]) });
     });
     waiting.delete(id);
     if (!answer.status) throw new TypeError("no answer");
@@ -30,11 +37,5 @@ export function startServer(settings, onFailure) {
     return answer.json ? Response.json(answer.json) : new Response(answer.body, answer);
   }
 
-  worker.onmessage = ({ data }) => waiting.get(data.id)(data);
-  worker.onerror = () => {
-    stop();
-    onFailure();
-  };
-  worker.postMessage(settings);
   return { request, stop };
 }
