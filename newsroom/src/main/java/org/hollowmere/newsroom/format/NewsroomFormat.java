@@ -2,15 +2,11 @@ package org.hollowmere.newsroom.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.hollowmere.core.crypto.Argon2id;
 import org.hollowmere.core.wire.Malformed;
 
 /** What the newsroom's formats have in common. */
 public final class NewsroomFormat {
     public static final int MAX_NAME_BYTES = 80;
-
-    /** What it costs to try one guess at a phrase. */
-    static final Argon2id STRETCH = new Argon2id(3, 256);
 
     private NewsroomFormat() {}
 

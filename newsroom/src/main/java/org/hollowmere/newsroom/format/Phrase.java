@@ -45,15 +45,35 @@ public final class Phrase {
         }
     }
 
-    private final BigInteger entropy;
+    /** What one guess at a phrase costs. Its checksum says which it is, by the mask that has been added to it. */
+    private enum Kind {
+        /** RFC 9106's choice for machines with little memory. A phone's browser may end a tab that takes more. */
+        CURRENT(0x155, new Argon2id(3, 64)),
+        /** No longer made, but sources hold such phrases. */
+        FIRST(0, new Argon2id(3, 256));
 
-    private Phrase(BigInteger entropy) {
+        final int mask;
+
+        @SuppressWarnings("ImmutableEnumChecker") // It is a record of two numbers.
+        final Argon2id cost;
+
+        Kind(int mask, Argon2id cost) {
+            this.mask = mask;
+            this.cost = cost;
+        }
+    }
+
+    private final BigInteger entropy;
+    private final Kind kind;
+
+    private Phrase(BigInteger entropy, Kind kind) {
         this.entropy = entropy;
+        this.kind = kind;
     }
 
     public static Phrase generate(RandomGenerator random) {
         var drawn = new BigInteger(1, Bytes.random(random, ENTROPY_BYTES));
-        return new Phrase(drawn.shiftRight(Byte.SIZE * ENTROPY_BYTES - RANDOM_BITS));
+        return new Phrase(drawn.shiftRight(Byte.SIZE * ENTROPY_BYTES - RANDOM_BITS), Kind.CURRENT);
     }
 
     /** Case does not matter, and anything but a letter separates words. */
@@ -61,7 +81,7 @@ public final class Phrase {
         return parse(wordsOf(text));
     }
 
-    /** Whether a text has a whole phrase in it. Of other runs of nine of the list's words, one in 512 passes for one. */
+    /** Whether a text has a whole phrase in it. Of other runs of nine of the list's words, one in 256 passes for one. */
     public static boolean isAnyIn(String text) {
         List<String> words = wordsOf(text);
         return IntStream.rangeClosed(WORDS, words.size()).anyMatch(end -> isPhrase(words.subList(end - WORDS, end)));
@@ -101,9 +121,11 @@ public final class Phrase {
             if (index < 0) throw new Mistyped(Mistyped.Mistake.UNKNOWN_WORD, i + 1);
             bits = bits.shiftLeft(Words.BITS).or(BigInteger.valueOf(index));
         }
-        var phrase = new Phrase(bits.shiftRight(CHECK_BITS));
-        if (!phrase.bits().equals(bits)) throw new Mistyped(Mistyped.Mistake.CHECKSUM, 0);
-        return phrase;
+        for (Kind kind : Kind.values()) {
+            var phrase = new Phrase(bits.shiftRight(CHECK_BITS), kind);
+            if (phrase.bits().equals(bits)) return phrase;
+        }
+        throw new Mistyped(Mistyped.Mistake.CHECKSUM, 0);
     }
 
     public String revealText() {
@@ -114,12 +136,11 @@ public final class Phrase {
                 .collect(Collectors.joining(" "));
     }
 
-    /** Takes about a second and 256 MiB. One phrase gives unrelated keys at two newsrooms. */
+    /** Takes up to a second. One phrase gives unrelated keys at two newsrooms. */
     public SourceKeys stretch(NewsroomId newsroom) {
         byte[] salt = Arrays.copyOf(Suite.hash("phrase salt", newsroom.reveal()), Argon2id.SALT);
         return new SourceKeys(
-                newsroom,
-                new Seed(Platform.current().argon2id(NewsroomFormat.STRETCH, Bytes.ascii(revealText()), salt)));
+                newsroom, new Seed(Platform.current().argon2id(kind.cost, Bytes.ascii(revealText()), salt)));
     }
 
     @Override
@@ -133,6 +154,6 @@ public final class Phrase {
             bytes[bytes.length - 1 - i] = entropy.shiftRight(Byte.SIZE * i).byteValue();
         }
         int check = Bytes.u16(Suite.hash("phrase checksum", bytes), 0) >>> (Short.SIZE - CHECK_BITS);
-        return entropy.shiftLeft(CHECK_BITS).or(BigInteger.valueOf(check));
+        return entropy.shiftLeft(CHECK_BITS).or(BigInteger.valueOf(check ^ kind.mask));
     }
 }

@@ -29,6 +29,15 @@ class VectorsTest {
         hex("roster without Ben", Encoding.bytesOf(Example.withoutBen()::write));
         hex("prekey of Ada", Encoding.bytesOf(directory.prekeys().getFirst()::write));
 
+        Phrase made = Phrase.generate(Example.random("phrase"));
+        text("new phrase", made.revealText());
+        hex(
+                "its secret",
+                Phrase.parse(made.revealText())
+                        .stretch(Example.NEWSROOM)
+                        .secret()
+                        .reveal());
+
         ThreadKeys thread = Example.SOURCE.thread();
         text("phrase", Example.PHRASE.revealText());
         hex("source secret", Example.SOURCE.secret().reveal());

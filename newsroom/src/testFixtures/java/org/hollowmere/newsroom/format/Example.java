@@ -25,11 +25,19 @@ final class Example {
     static final DecryptionKey ADAS_KEY = new DecryptionKey(seed(6));
     static final DecryptionKey BENS_KEY = new DecryptionKey(seed(7));
     static final NewsroomId NEWSROOM = NewsroomId.of(ROOT);
-    static final Phrase PHRASE = Phrase.generate(random("phrase"));
+    static final Phrase PHRASE = parse("scrap pond addict trash become silk actor sea portion");
     static final SourceKeys SOURCE = PHRASE.stretch(NEWSROOM);
     static final FilesKey FILES = new FilesKey(seed(8), DAY, DAY + 31, 300_000);
 
     private Example() {}
+
+    private static Phrase parse(String phrase) {
+        try {
+            return Phrase.parse(phrase);
+        } catch (Phrase.Mistyped e) {
+            throw new AssertionError(e);
+        }
+    }
 
     static Seed seed(int fill) {
         byte[] bytes = new byte[Seed.SIZE];
