@@ -7,4 +7,8 @@ public final class BadSettings extends Problem {
     public BadSettings(String what, String hint) {
         super(what, hint);
     }
+
+    public BadSettings(Problem problem) {
+        super(problem.what(), problem.hint(), problem.key());
+    }
 }

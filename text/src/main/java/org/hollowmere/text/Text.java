@@ -41,9 +41,19 @@ public final class Text {
                 .orElse(problem.hint());
     }
 
+    /** Translates a cause that came from a parser or a socket, if it is one of the keys {@code why_*}. */
+    public static String cause(String english) {
+        return in(Language.EN).entrySet().stream()
+                .filter(text ->
+                        text.getKey().startsWith("why_") && text.getValue().equals(english))
+                .findFirst()
+                .map(text -> of(text.getKey()))
+                .orElse(english);
+    }
+
     /** For templates. */
     public static Map<String, String> all() {
-        return LOADED.computeIfAbsent(Language.current(), Text::load);
+        return in(Language.current());
     }
 
     /** A stranger's text, without what could drive a terminal or reorder what follows it. */
@@ -78,6 +88,10 @@ public final class Text {
         return DateTimeFormatter.ofLocalizedDateTime(FormatStyle.MEDIUM, FormatStyle.SHORT)
                 .withLocale(dates())
                 .format(Instant.ofEpochSecond(unixSeconds).atZone(ZoneId.systemDefault()));
+    }
+
+    private static Map<String, String> in(Language language) {
+        return LOADED.computeIfAbsent(language, Text::load);
     }
 
     /** A sentence that has not been translated stays in English. */

@@ -227,7 +227,7 @@ public final class ClientRouter implements AutoCloseable {
         if (awaited == Awaited.ROUTE) return Text.problem("no_route");
         if (awaited != Awaited.BRIDGE) return Text.problem(hasHeardAnybody() ? "no_network" : "udp_blocked");
         return loop.transportTrouble()
-                .map(why -> Text.problem("no_bridge", why))
+                .map(why -> Text.problem("no_bridge", Text.cause(why)))
                 .orElseGet(() -> Text.problem("nothing_beyond_bridge"));
     }
 

@@ -24,7 +24,7 @@ public final class Invitations {
         try {
             return Invitation.parse(link);
         } catch (Malformed e) {
-            throw Text.problem("bad_invitation", String.valueOf(e.getMessage()), Invitation.PREFIX);
+            throw Text.problem("bad_invitation", Text.cause(String.valueOf(e.getMessage())), Invitation.PREFIX);
         }
     }
 

@@ -19,6 +19,7 @@ import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.node.store.SmallFiles;
 import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,13 +80,11 @@ public final class Bridges {
                 if (cards.size() > MAX_CARDS) throw new Malformed("there can be at most " + MAX_CARDS + " bridges");
             } catch (Malformed e) {
                 throw new BadSettings(
-                        "Line " + number + " of " + source + " cannot be used: " + e.getMessage() + ".",
-                        "Copy it again, or remove it.");
+                        Text.problem("bad_bridge_line", number, source, Text.cause(String.valueOf(e.getMessage()))));
             }
             lines.add(line);
         }
-        if (cards.isEmpty())
-            throw new BadSettings("There is no bridge's card in " + source + ".", HOW_TO_GET_ONE + ".");
+        if (cards.isEmpty()) throw new BadSettings(Text.problem("no_bridge_card", source, BridgeCard.PREFIX));
         if ((proxy == null || !proxy.socks()) && cards.stream().anyMatch(Bridges::needsTransport)) {
             throw new BadSettings(
                     "A bridge in " + source + " can be reached only through a pluggable transport, such as obfs4proxy.",
