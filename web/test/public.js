@@ -105,9 +105,7 @@ test("a photograph outlasts a killed bridge, a killed host and a locked screen, 
     await pause(2000);
     assert.equal(await tab.has("#receipt"), false, "the faults come during the upload");
     await lockTheScreen();
-    const outcome = await tab.text("#receipt, #problem:not([hidden])");
-    console.log(`After the screen was locked: ${outcome}`);
-    if (!outcome.startsWith("Sent.")) assert.match(await tab.send(), /^Sent\./);
+    assert.match(await tab.text("#receipt"), /^Sent\./);
     return words;
   });
   const threads = await threadsWith("With a photograph");

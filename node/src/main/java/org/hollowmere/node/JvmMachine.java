@@ -22,6 +22,11 @@ final class JvmMachine implements Machine {
     }
 
     @Override
+    public long awakeNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
     public boolean hasUdp() {
         return true;
     }

@@ -18,6 +18,9 @@ public interface Machine {
     /** The memory that a router may plan with. */
     long heapBytes();
 
+    /** As {@link System#nanoTime}, less any time for which the machine slept, where it can tell. */
+    long awakeNanos();
+
     boolean hasUdp();
 
     /** As {@link UdpSocket#bindForClient}, on any port. */

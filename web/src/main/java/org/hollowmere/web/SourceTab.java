@@ -32,7 +32,7 @@ public final class SourceTab {
                 joining,
                 settings.text("invitation"),
                 RandomDelay.beforeCalling(joining),
-                VisitGap.beginningNow(joining, new OtherTabs()),
+                VisitGap.beginningNow(joining, new OtherTabs(), System::nanoTime),
                 WitnessStore.inMemory(),
                 new TabScreener());
         var site = new Site(pages, pages::close);

@@ -19,19 +19,24 @@ final class CallWait {
 
     private final RandomDelay delay;
     private final LongSupplier nanoTime;
+
+    /** The other clock may stand still during a stop. */
+    private final LongSupplier wallClock;
+
     private long lookedAt;
     private long endsAt;
 
-    CallWait(RandomDelay delay, LongSupplier nanoTime) {
+    CallWait(RandomDelay delay, LongSupplier nanoTime, LongSupplier wallClock) {
         this.delay = delay;
         this.nanoTime = nanoTime;
-        lookedAt = nanoTime.getAsLong();
-        endsAt = lookedAt + delay.draw().toNanos();
+        this.wallClock = wallClock;
+        lookedAt = wallClock.getAsLong();
+        endsAt = nanoTime.getAsLong() + delay.draw().toNanos();
     }
 
     /** It notices stops for as long as the router runs. */
     static CallWait begin(RandomDelay delay, BooleanSupplier isRunning) {
-        var wait = new CallWait(delay, Platform.current()::nanoTime);
+        var wait = new CallWait(delay, Platform.current()::nanoTime, Platform.current()::wallClock);
         var _ = Platform.current().start(() -> {
             try {
                 for (; isRunning.getAsBoolean(); Futures.sleep(LOOK_EVERY)) wait.left();
@@ -44,8 +49,9 @@ final class CallWait {
 
     synchronized Duration left() {
         long now = nanoTime.getAsLong();
-        if (now - lookedAt >= STOPPED.toNanos()) endsAt = now + delay.draw().toNanos();
-        lookedAt = now;
+        long date = wallClock.getAsLong();
+        if (date - lookedAt >= STOPPED.toMillis()) endsAt = now + delay.draw().toNanos();
+        lookedAt = date;
         return Duration.ofNanos(Math.max(0, endsAt - now));
     }
 }

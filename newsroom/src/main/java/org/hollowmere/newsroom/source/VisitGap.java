@@ -53,10 +53,10 @@ public final class VisitGap {
                 Platform.current()::nanoTime);
     }
 
-    /** Where nothing is known of the time before now, as in a new tab. */
-    public static VisitGap beginningNow(BootstrapOptions joining, Memory memory) {
+    /** Where nothing is known of the time before now, as in a new tab. The clock should run on while that is frozen. */
+    public static VisitGap beginningNow(BootstrapOptions joining, Memory memory, LongSupplier nanoTime) {
         Duration gap = joining.isPrivateNetwork() ? Duration.ZERO : usual();
-        return new VisitGap(gap, memory, Duration.ZERO, Platform.current()::nanoTime);
+        return new VisitGap(gap, memory, Duration.ZERO, nanoTime);
     }
 
     static Duration usual() {

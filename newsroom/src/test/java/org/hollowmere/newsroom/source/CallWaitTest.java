@@ -9,7 +9,9 @@ class CallWaitTest {
     private static final Duration MINUTE = Duration.ofMinutes(1);
 
     private long nanos;
-    private final CallWait wait = new CallWait(new RandomDelay(MINUTE, MINUTE), () -> nanos);
+    private long sleptMillis;
+    private final CallWait wait =
+            new CallWait(new RandomDelay(MINUTE, MINUTE), () -> nanos, () -> nanos / 1_000_000 + sleptMillis);
 
     @Test
     void itRunsDownWhileTheProgramRuns() {
@@ -22,6 +24,14 @@ class CallWaitTest {
     @Test
     void aTabThatWasStoppedDoesNotCallTheMomentItIsBack() {
         nanos += Duration.ofMinutes(5).toNanos();
+
+        assertThat(wait.left()).isEqualTo(MINUTE);
+    }
+
+    @Test
+    void norDoesAPhoneWhoseSteadyClockStoodStillWhileItSlept() {
+        nanos += Duration.ofSeconds(5).toNanos();
+        sleptMillis = Duration.ofMinutes(5).toMillis();
 
         assertThat(wait.left()).isEqualTo(MINUTE);
     }

@@ -24,7 +24,7 @@ public interface Platform {
         return SIMULATED.orElse(SystemPlatform.INSTANCE);
     }
 
-    /** As {@link System#nanoTime}. */
+    /** As {@link System#nanoTime}. It may stand still while the machine sleeps, or a tab is frozen. */
     long nanoTime();
 
     /** Unix milliseconds by this machine's own clock, which may be wrong. */

@@ -10,18 +10,20 @@ import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Argon2id;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.node.Machine;
 
 /** The real machine. */
 final class SystemPlatform implements Platform {
     static final Platform INSTANCE = new SystemPlatform();
 
+    private final Machine machine = Machine.linked();
     private final SecureRandom random = new SecureRandom();
 
     private SystemPlatform() {}
 
     @Override
     public long nanoTime() {
-        return System.nanoTime();
+        return machine.awakeNanos();
     }
 
     @Override

@@ -62,6 +62,11 @@ final class TabMachine implements Machine {
     }
 
     @Override
+    public long awakeNanos() {
+        return AwakeClock.millis() * 1_000_000;
+    }
+
+    @Override
     public boolean hasUdp() {
         return false;
     }

@@ -10,6 +10,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.hollowmere.web.browser.AwakeClock;
 import org.hollowmere.web.browser.Parker;
 import org.teavm.classlib.java.lang.TThread;
 
@@ -207,8 +208,8 @@ public class BrowserCompletableFuture<T> implements BrowserCompletionStage<T> {
         Runnable wake = parker::unpark;
         TThread thread = TThread.currentThread();
         dependants.add(wake);
-        long end = System.nanoTime() / 1_000_000 + millis;
-        for (long left = millis; !done && left > 0; left = end - System.nanoTime() / 1_000_000) {
+        long end = AwakeClock.millis() + millis;
+        for (long left = millis; !done && left > 0; left = end - AwakeClock.millis()) {
             if (interruptible && thread.isInterrupted()) break;
             thread.interruptHandler = parker::unpark;
             parker.park(left);
