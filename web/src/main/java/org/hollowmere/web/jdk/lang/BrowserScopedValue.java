@@ -2,6 +2,7 @@ package org.hollowmere.web.jdk.lang;
 
 /** Only the comparison with the JVM binds one, once on each of its threads. */
 public final class BrowserScopedValue<T> {
+    @SuppressWarnings("ThreadLocalUsage") // A scoped value is itself kept in a static field.
     private final ThreadLocal<T> bound = new ThreadLocal<>();
 
     public static <T> BrowserScopedValue<T> newInstance() {

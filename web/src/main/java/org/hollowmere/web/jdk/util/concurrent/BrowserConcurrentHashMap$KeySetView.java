@@ -22,7 +22,9 @@ public final class BrowserConcurrentHashMap$KeySetView<K> extends HashSet<K> {
 
             @Override
             public K next() {
-                return last = keys.next();
+                K key = keys.next();
+                last = key;
+                return key;
             }
 
             @Override
