@@ -35,7 +35,7 @@ class LayeringTest {
             Set.of("tunnel.relay", "tunnel.client"),
             Set.of("garlic"),
             Set.of("netdb.record", "netdb.clock"),
-            Set.of("netdb.membership"),
+            Set.of("netdb.membership", "networkfile"),
             Set.of("netdb.membership.rpc", "netdb.membership.self"),
             Set.of("netdb.membership.trust", "netdb.membership.proxy"),
             Set.of("netdb.membership.relays"),

@@ -78,8 +78,15 @@ public final class Daemon implements AutoCloseable {
         Role role = Role.of(settings, directory, memoryBytes);
         if (keptApart) parts.push(SharedMachineLock.enter(role, settings));
         Crypto crypto = role.listed() ? SodiumCrypto.forRelay() : new SodiumCrypto();
+        var network = new NetworkUpkeep(settings, directory);
         loop = newLoop(
-                settings, role, new RouterBuilder(crypto).harness(harness).memory(memoryBytes), crypto);
+                settings,
+                role,
+                network.cards(crypto),
+                new RouterBuilder(crypto).harness(harness).memory(memoryBytes),
+                crypto);
+        network.start(loop, directory);
+        parts.push(network);
         loop.destinations().limitAddresses(role.maxAddresses());
         disk = new Worker("disk", loop);
         upkeep = new Upkeep(loop, directory, disk);
@@ -258,12 +265,13 @@ public final class Daemon implements AutoCloseable {
         }
     }
 
-    private RouterLoop newLoop(Settings settings, Role role, RouterBuilder builder, Crypto crypto) throws Problem {
+    private RouterLoop newLoop(
+            Settings settings, Role role, List<RouterInfo> cards, RouterBuilder builder, Crypto crypto) throws Problem {
         // With a new identity, a host that used to be a relay cannot be dialled by its old contact card.
         if (role.listed()) builder.identity(directory.routerIdentity());
         byte[] savedPeers = directory.savedPeers();
         Internet internet = settings.testnet() ? Internet.TESTNET : Internet.PUBLIC;
-        builder.joinThrough(bootstrap(settings, internet, savedPeers.length > 0, crypto), savedPeers);
+        builder.joinThrough(usable(cards, settings, internet, savedPeers.length > 0), savedPeers);
         Transport transport = Transports.open(settings, role, builder.needsIpv6(), crypto);
         parts.push(transport);
         try {
@@ -291,11 +299,8 @@ public final class Daemon implements AutoCloseable {
     /**
      * A floodfill may start knowing nobody, as the first of a new network must. Any other router would wait for ever.
      */
-    private static List<RouterInfo> bootstrap(Settings settings, Internet internet, boolean hasPeers, Crypto crypto)
-            throws Problem {
-        List<RouterInfo> cards = List.of();
-        if (settings.bootstrap() != null) cards = BootstrapFile.read(settings.bootstrap(), crypto);
-        else if (!settings.testnet()) cards = BootstrapFile.readPackaged(crypto);
+    private static List<RouterInfo> usable(
+            List<RouterInfo> cards, Settings settings, Internet internet, boolean hasPeers) throws Problem {
         if (hasPeers
                 || cards.stream()
                         .anyMatch(card -> internet.mayDial(card.contact().endpoint()))) {

@@ -35,6 +35,12 @@ class GuidesIT {
     }
 
     @Test
+    void keepANetwork() throws Exception {
+        assertThat(follow("keep-a-network.md"))
+                .contains("The router has edition 1.2, and passes it on", "Version 99.0");
+    }
+
+    @Test
     void hostAChatRoomOrAForum() throws Exception {
         assertThat(follow("host-a-chat-room-or-forum.md")).contains("<alice> Is this thing on?", "Forum");
     }

@@ -141,12 +141,22 @@ class OperatingIT {
     @Test
     void thePackagesRunARouterOnTheirOwnJava() throws Exception {
         String script = """
-                set -e; "$1" "$0"; cd "$0"
+                set -e; "$1" "$0" "$2"; cd "$0"
                 dpkg-deb --extract hollowmere-relay_*.deb deb
                 dpkg-deb --field hollowmere_*.deb Depends | grep ffmpeg
                 dpkg-deb --contents hollowmere_*.deb | grep pdfbox.jar
-                mkdir tar; tar -xf hollowmere-*.tar.gz --strip-components=1 -C tar""";
-        Tools.run("bash", "-c", script, work, LocalRouter.launcher().resolveSibling("packaging/build"));
+                mkdir tar; tar -xf hollowmere-*.tar.gz --strip-components=1 -C tar
+                cmp "$2" tar/network; cmp "$2" deb/usr/lib/hollowmere/network
+                tar/hollowmere network draft next --after "$2" --download hollowmere-*.tar.gz
+                tar/hollowmere network sign next --key "${2%/*}/keeper.key"
+                tar/hollowmere network check hollowmere-*.tar.gz --network next""";
+        Tools.run(
+                "bash",
+                "-c",
+                script,
+                work,
+                LocalRouter.launcher().resolveSibling("packaging/build"),
+                NETWORK.testnet().directory().resolve("network"));
         Tools.run("bash", "-c", "dpkg-deb --field \"$0\"/hollowmere_*.deb Version | grep -E '[+][0-9]{14}$'", work);
         Path deb = work.resolve("deb");
         assertLinksOpen(work.resolve("tar"));

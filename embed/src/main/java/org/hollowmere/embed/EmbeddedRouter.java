@@ -10,7 +10,9 @@ import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.AppSettings;
+import org.hollowmere.daemon.config.NetworkSettings;
 import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.node.BootstrapFile;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
@@ -38,7 +40,7 @@ public final class EmbeddedRouter implements AutoCloseable {
      * Begins with the choices that have no default.
      *
      * @param data where it keeps its keys and mail, as with {@code --data}
-     * @param bootstrap a file of contact cards, as with {@code --bootstrap}
+     * @param bootstrap a network file, as with {@code --network}, or contact cards, as with {@code --bootstrap}
      */
     public static Builder builder(Path data, Path bootstrap) {
         return new Builder(data, bootstrap);
@@ -122,10 +124,11 @@ public final class EmbeddedRouter implements AutoCloseable {
         }
 
         private Settings settings() {
+            boolean isNetworkFile = BootstrapFile.isNetworkFile(bootstrap);
             return new Settings(
                     data,
                     new InetSocketAddress("0.0.0.0", Settings.DEFAULT_PORT),
-                    bootstrap,
+                    isNetworkFile ? null : bootstrap,
                     testnet,
                     personal || testnet, // Or it would relay.
                     false,
@@ -139,7 +142,8 @@ public final class EmbeddedRouter implements AutoCloseable {
                     AppSettings.NONE,
                     bridges,
                     null,
-                    RouterConfig.NO_SLEEP);
+                    RouterConfig.NO_SLEEP,
+                    new NetworkSettings(isNetworkFile ? bootstrap : null, null, false));
         }
     }
 }

@@ -8,11 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.networkfile.NetworkFile;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
+import org.hollowmere.node.network.NetworkFiles;
 import org.hollowmere.node.store.SmallFiles;
 import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
+import org.jspecify.annotations.Nullable;
 
 /** Contact cards, one to a line. Blank lines, and those that start with #, are skipped. */
 public final class BootstrapFile {
@@ -27,18 +30,34 @@ public final class BootstrapFile {
     /** The cards that came with the program, which may be none. */
     public static List<RouterInfo> readPackaged(Crypto crypto) throws Problem {
         var cards = new ArrayList<RouterInfo>();
-        // A package keeps its list beside the program, or with the system's settings.
-        Path beside = Path.of(System.getProperty("hollowmere.home", "."), "bootstrap");
-        for (Path file : List.of(beside, Path.of("/etc/hollowmere/bootstrap"))) {
+        for (Path file : packagedLists()) {
             if (Files.isReadable(file)) cards.addAll(read(file, crypto));
         }
         return cards;
     }
 
+    /** Whether the user has chosen no cards of their own. The packaged service names the package's list. */
+    public static boolean isAbsentOrPackaged(@Nullable Path named) {
+        return named == null || packagedLists().contains(named);
+    }
+
+    /** False if it cannot be read. {@link #read} then says why. */
+    public static boolean isNetworkFile(Path file) {
+        try {
+            return NetworkFile.isMeant(SmallFiles.read(file, MAX_BYTES));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** A network file may stand in for a list. Then only its cards count, whatever its date. */
     public static List<RouterInfo> read(Path file, Crypto crypto) throws Problem {
         List<String> lines;
         try {
-            var text = new String(SmallFiles.read(file, MAX_BYTES), StandardCharsets.ISO_8859_1);
+            byte[] bytes = SmallFiles.read(file, MAX_BYTES);
+            if (NetworkFile.isMeant(bytes))
+                return NetworkFiles.parse(bytes, file).listing().cards();
+            var text = new String(bytes, StandardCharsets.ISO_8859_1);
             lines = Pasted.unwrapped(text.lines().map(Pasted::line).toList(), RouterInfo.PREFIX);
         } catch (IOException e) {
             throw Problem.cannot("read the bootstrap file " + file, e, HOW_TO_GET_CARDS);
@@ -56,5 +75,11 @@ public final class BootstrapFile {
             }
         }
         return cards;
+    }
+
+    /** A package keeps its list beside the program, or with the system's settings. */
+    private static List<Path> packagedLists() {
+        return List.of(
+                Path.of(System.getProperty("hollowmere.home", "."), "bootstrap"), Path.of("/etc/hollowmere/bootstrap"));
     }
 }

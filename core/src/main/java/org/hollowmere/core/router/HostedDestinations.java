@@ -6,6 +6,7 @@ import java.util.Map;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.netdb.client.TunnelRpcClient;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.memory.StreamPartitions;
@@ -69,6 +70,10 @@ final class HostedDestinations {
         destinations.put(address, destination);
         shareOutSpares();
         return destination;
+    }
+
+    List<TunnelRpcClient> tunnelRpcs() {
+        return destinations.values().stream().map(HostedDestination::tunnelRpc).toList();
     }
 
     boolean isEmpty() {

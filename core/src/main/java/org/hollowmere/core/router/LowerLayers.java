@@ -16,6 +16,7 @@ import org.hollowmere.core.netdb.membership.RouterOffer;
 import org.hollowmere.core.netdb.membership.proxy.Proxies;
 import org.hollowmere.core.netdb.membership.self.ReachabilityCheck;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
+import org.hollowmere.core.networkfile.HeldFile;
 import org.hollowmere.core.tunnel.client.CircuitManager;
 import org.hollowmere.core.tunnel.path.PathPolicy;
 import org.hollowmere.core.tunnel.path.PathPolicy.GuardRule;
@@ -36,6 +37,7 @@ record LowerLayers(
         ReachabilityCheck reachability,
         Links links,
         GatewayForwarder forwarder,
+        HeldFile networkFile,
         Runnable onTimeSynchronised) {
 
     Internet internet() {
@@ -70,6 +72,7 @@ record LowerLayers(
                 proxies,
                 () -> backups.get().flatMap(PeerBackups::answerThroughProxy),
                 relay -> backups.get().stream().flatMap(held -> held.signersNaming(relay)),
+                networkFile,
                 setup.instruments(),
                 onTimeSynchronised);
     }

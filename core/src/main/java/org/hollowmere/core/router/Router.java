@@ -6,6 +6,8 @@ import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Deferrable;
 import org.hollowmere.core.netdb.membership.NetworkSize;
+import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.networkfile.HeldFile;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.wire.Endpoint;
@@ -24,7 +26,7 @@ public interface Router {
     static Router start(RouterSetup setup, long now, long wallClock) {
         return setup.config().sleeps()
                 ? new SleepingRouter(setup, now, wallClock)
-                : new AssembledRouter(setup, now, wallClock);
+                : new AssembledRouter(setup, new HeldFile(setup.crypto()), now, wallClock);
     }
 
     /** A router's {@link #savedWitnesses}, and those that still count of what another has saved, if that can be read. */
@@ -90,6 +92,12 @@ public interface Router {
     /** As in {@link #status()}, but cheap enough to ask at every refusal. */
     @Nullable
     NetworkSize networkSize();
+
+    /** Adds contact cards, for a router whose own have all gone. It trusts them as it does its saved peers. */
+    void introduce(List<RouterInfo> cards);
+
+    /** Holds nothing until the driver pins a file there. */
+    HeldFile networkFile();
 
     /** Guards and known routers, to be saved now and then and handed back at the next start. */
     byte[] savedPeers();

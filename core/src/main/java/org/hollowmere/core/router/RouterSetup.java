@@ -76,6 +76,11 @@ public record RouterSetup(
                 config, identity, bootstrap, savedPeers, crypto, random, network, carrier, instruments, workers, bytes);
     }
 
+    RouterSetup withBootstrap(List<RouterInfo> cards) {
+        return new RouterSetup(
+                config, identity, cards, savedPeers, crypto, random, network, carrier, instruments, workers, heapBytes);
+    }
+
     RouterSetup withSavedPeers(byte[] peers) {
         return new RouterSetup(
                 config, identity, bootstrap, peers, crypto, random, network, carrier, instruments, workers, heapBytes);

@@ -10,6 +10,8 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.netdb.membership.NetworkSize;
+import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.networkfile.HeldFile;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.time.NetworkTime;
@@ -27,7 +29,7 @@ final class SleepingRouter implements Router, Calls.Device {
     /** By then an eighth of the table has changed, and to fetch it anew is cheaper and safer than to repair it. */
     static final long STALE_AFTER_MILLIS = 3_600_000;
 
-    private final RouterSetup setup;
+    private RouterSetup setup;
     private final Timers timers;
     private final Calls calls;
     private final Map<Address, SleepingDestination> destinations = new LinkedHashMap<>();
@@ -56,7 +58,7 @@ final class SleepingRouter implements Router, Calls.Device {
         this.wallClock = wallClock;
         timers = new Timers(now);
         inheritedPeers = setup.savedPeers();
-        router = new AssembledRouter(setup, now, wallClock);
+        router = new AssembledRouter(setup, new HeldFile(setup.crypto()), now, wallClock);
         calls = new Calls(timers, setup.random(), setup.config().sleepMillis(), this);
     }
 
@@ -112,7 +114,7 @@ final class SleepingRouter implements Router, Calls.Device {
         }
         earlierCounters = countersOf(router.status());
         inheritedPeers = savedPeers();
-        router = new AssembledRouter(setup.withSavedPeers(inheritedPeers), timers.now(), wallClock);
+        router = new AssembledRouter(setup.withSavedPeers(inheritedPeers), networkFile(), timers.now(), wallClock);
     }
 
     @Override
@@ -177,6 +179,17 @@ final class SleepingRouter implements Router, Calls.Device {
                 now.storedRecords(),
                 destinations.values().stream().map(Destination::status).toList(),
                 countersOf(now));
+    }
+
+    @Override
+    public void introduce(List<RouterInfo> cards) {
+        setup = setup.withBootstrap(cards);
+        router.introduce(cards);
+    }
+
+    @Override
+    public HeldFile networkFile() {
+        return router.networkFile();
     }
 
     @Override

@@ -7,4 +7,9 @@ public final class Malformed extends Exception {
     public Malformed(String problem) {
         super(problem, null, false, false); // No stack trace is recorded, because any peer can cause these at will.
     }
+
+    @Override
+    public String getMessage() {
+        return String.valueOf(super.getMessage());
+    }
 }

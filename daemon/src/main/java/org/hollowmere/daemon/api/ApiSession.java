@@ -1,13 +1,17 @@
 package org.hollowmere.daemon.api;
 
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.garlic.SiteInvitation;
+import org.hollowmere.core.networkfile.NetworkFile;
 import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.router.Router;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
@@ -93,10 +97,11 @@ final class ApiSession {
                     reply.ok();
                 }
                 case "status" -> reply.ok(StatusReport.of(services));
+                case "network_file" -> takeNetworkFile(request);
                 case "relay_records" -> relayRecords(reply);
                 default ->
                     throw Rejection.badRequest(
-                            "\"op\" must be open, send, ack, credit, close, serve, invite, revoke, readers, delete_mailbox, lookup, ping, wake, status or relay_records.");
+                            "\"op\" must be open, send, ack, credit, close, serve, invite, revoke, readers, delete_mailbox, lookup, ping, wake, status, network_file or relay_records.");
             }
         } catch (Rejection rejection) {
             reply.reject(rejection);
@@ -132,6 +137,18 @@ final class ApiSession {
         if (!(binding() instanceof MailboxBinding reader)) throw Rejection.badRequest("Only a mailbox takes credit.");
         reader.grant(request.count("bytes"));
         request.reply().ok();
+    }
+
+    private void takeNetworkFile(ApiRequest request) throws Rejection {
+        Router router = services.loop().router();
+        if (!router.clock().isSynchronised()) throw Rejection.of(Reason.NOT_READY);
+        try {
+            var file = NetworkFile.parse(request.text("file").getBytes(StandardCharsets.UTF_8), new SodiumCrypto());
+            router.networkFile().offer(file, router.networkTime());
+            request.reply().ok(StatusReport.describe(file));
+        } catch (Malformed e) {
+            throw Rejection.badRequest("The network file is refused: " + e.getMessage() + ".");
+        }
     }
 
     private void relayRecords(ApiReply reply) throws Rejection {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.netdb.membership.Awaited;
+import org.hollowmere.core.networkfile.NetworkFile;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.stream.Bottleneck;
@@ -17,6 +18,7 @@ import org.hollowmere.daemon.traffic.Totals;
 import org.hollowmere.daemon.traffic.Traffic;
 import org.hollowmere.mail.Mailboxes;
 import org.hollowmere.node.RouterLoop;
+import org.hollowmere.node.network.KnownNetwork;
 
 /** The reply to {@code status}. It names no address and no path. */
 final class StatusReport {
@@ -37,6 +39,14 @@ final class StatusReport {
         Traffic traffic = services.traffic().read();
         traffic.warning().ifPresent(warnings::add);
         Map<String, Object> report = Json.object("ready", status.ready(), "version", Version.TEXT);
+        NetworkFile file = loop.router().networkFile().file();
+        if (file != null) {
+            report.put("network_file", describe(file));
+            warnings.addAll(KnownNetwork.notices(
+                    file,
+                    Version.TEXT,
+                    status.clockSynchronised() ? loop.router().networkTime() : 0));
+        }
         Awaited awaited = status.awaited();
         if (awaited != null) report.put("waiting_for", awaited.name().toLowerCase(Locale.ROOT));
         Sleep sleep = loop.router().sleep();
@@ -72,6 +82,14 @@ final class StatusReport {
         report.put("warnings", warnings);
         report.put("counters", counters);
         return report;
+    }
+
+    static Map<String, Object> describe(NetworkFile file) {
+        return Json.object(
+                "network", file.fingerprint(),
+                "edition", file.edition().toString(),
+                "expires", file.expiryDate().toString(),
+                "newest_version", file.listing().newestVersion());
     }
 
     private static Map<String, Object> traffic(Traffic traffic) {

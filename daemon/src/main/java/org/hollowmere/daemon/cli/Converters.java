@@ -12,6 +12,7 @@ import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.traffic.DataSize;
 import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.hollowmere.mail.drop.DropAddress;
+import org.hollowmere.node.network.Mirror;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -77,6 +78,17 @@ final class Converters {
             } catch (Malformed e) {
                 throw new TypeConversionException(
                         "that is not a drop's address: " + e.getMessage() + ". Copy all of it again, in quotes.");
+            }
+        }
+    }
+
+    static final class MirrorAddress implements ITypeConverter<Mirror> {
+        @Override
+        public Mirror convert(String text) {
+            try {
+                return Mirror.parse(text.strip());
+            } catch (Malformed e) {
+                throw new TypeConversionException(e.getMessage());
             }
         }
     }

@@ -4,12 +4,19 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import org.hollowmere.core.networkfile.NetworkFile;
 import org.hollowmere.core.router.RouterConfig;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.config.NetworkSettings;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.node.bridge.Bridges;
+import org.hollowmere.node.network.KnownNetwork;
+import org.hollowmere.node.network.NetworkFiles;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** How a command that runs a client-only router of its own finds the network. */
@@ -25,6 +32,9 @@ final class JoinOptions {
     // journal/bugs/guides-and-packages.md.
     @Option(names = "--testnet", description = "Allow private addresses. This gives no anonymity.")
     private boolean testnet;
+
+    @Mixin
+    private NetworkOptions network = new NetworkOptions();
 
     @Option(
             names = "--up-kbit",
@@ -45,25 +55,41 @@ final class JoinOptions {
     @Option(names = "--no-bridge", description = "Make a desk forget its bridges, and use UDP again.")
     private boolean noBridge;
 
+    private boolean asksAtTerminal = true;
+
+    /** For a command whose user looks at a page, which asks its own questions. */
+    JoinOptions forPage() {
+        asksAtTerminal = false;
+        return this;
+    }
+
     BootstrapOptions joining() throws Problem {
-        return new BootstrapOptions(
-                BootstrapOptions.cardsFrom(bootstrap),
-                testnet,
-                requireNonNullElse(upKbit, RouterConfig.NO_LIMIT),
-                bridgesOr(Bridges.NONE));
+        BootstrapOptions named = toKeep();
+        return bootstrap == null ? named.orPackaged() : named;
     }
 
     /** What a desk keeps. It has cards only if they were named, so that a newer list beside the program is used. */
     BootstrapOptions toKeep() throws Problem {
-        return over(new BootstrapOptions(List.of(), false, RouterConfig.NO_LIMIT));
+        return over(new BootstrapOptions(List.of(), false, RouterConfig.NO_LIMIT), Optional.empty());
     }
 
-    /** Merges the options given now over those that were used last time. */
-    BootstrapOptions over(BootstrapOptions last) throws Problem {
-        List<String> cards = bootstrap != null ? BootstrapOptions.cardsFrom(bootstrap) : last.cards();
-        boolean privately = testnet || (bootstrap == null && last.testnet());
-        return new BootstrapOptions(
-                cards, privately, requireNonNullElse(upKbit, last.upKbit()), bridgesOr(last.bridges()));
+    /**
+     * Merges the options given now over those that were used last time. Cards of the user's own choice may be those of another
+     * network, so they set aside the network files that the program has.
+     */
+    BootstrapOptions over(BootstrapOptions last, Optional<NetworkFile> keptFile) throws Problem {
+        NetworkSettings settings = network.settings();
+        List<String> cards = settings.file() == null ? last.cards() : List.of();
+        if (bootstrap != null) cards = BootstrapOptions.cardsFrom(bootstrap);
+        boolean staysInNetwork = bootstrap == null && (settings.file() == null || keptFile.isPresent());
+        boolean privately = testnet || (staysInNetwork && last.testnet());
+        Bridges bridges = bridgesOr(last.bridges());
+        if (settings.allowsMirror() && !bridges.isEmpty()) throw Text.problem("mirror_with_bridge");
+        Optional<NetworkFile> packaged = cards.isEmpty() ? NetworkFiles.packaged() : Optional.empty();
+        Optional<NetworkFile> kept = bootstrap == null || settings.file() != null ? keptFile : Optional.empty();
+        KnownNetwork known = settings.open(packaged, kept, privately, new AtTerminal());
+        refuseExpired(known.file().filter(file -> !List.of(packaged, kept).contains(Optional.of(file))));
+        return new BootstrapOptions(cards, privately, requireNonNullElse(upKbit, last.upKbit()), bridges, known);
     }
 
     /** For a command that does not open the desk. To ignore the option would be to send UDP at the next opening. */
@@ -75,5 +101,31 @@ final class JoinOptions {
         if (bridge == null) return noBridge ? Bridges.NONE : last;
         if (noBridge) throw new Problem("--bridge and --no-bridge contradict each other.", "Leave one out.");
         return Bridges.read(bridge);
+    }
+
+    /** A file that is new to the program must be fresh, unless it is only to pin the keepers for a mirror's. */
+    private void refuseExpired(Optional<NetworkFile> named) throws Problem {
+        try {
+            if (named.isPresent() && !network.settings().allowsMirror())
+                named.get().checkUnexpired(System.currentTimeMillis());
+        } catch (Malformed e) {
+            throw Text.problem(
+                    "network_expired", String.valueOf(network.settings().file()), e.getMessage());
+        }
+    }
+
+    private final class AtTerminal implements KnownNetwork.User {
+        @Override
+        public boolean allowsMirror(String warning) {
+            if (!network.settings().allowsMirror())
+                return asksAtTerminal && !Terminal.declines(warning, Text.of("mirror_question"), Text.of("source_yes"));
+            System.err.println(warning);
+            return true;
+        }
+
+        @Override
+        public void tell(String notice) {
+            System.err.println(notice);
+        }
     }
 }

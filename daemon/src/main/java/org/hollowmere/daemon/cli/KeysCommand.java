@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
             "Whoever has them can impersonate that destination. Routers that have them online at once each need their own --slot."
         })
 final class KeysCommand {
-    private static final String PASSPHRASE = "HOLLOWMERE_KEYS_PASSPHRASE";
+    static final String PASSPHRASE = "HOLLOWMERE_KEYS_PASSPHRASE";
     private static final Path PIPE = Path.of("-");
     private static final int LONGEST_KEY_FILE = 128 << 10;
 
@@ -205,7 +205,7 @@ final class KeysCommand {
             output.progress((list.isEmpty() ? "Anyone with its address" : "Nobody") + " can reach " + name + ".");
     }
 
-    private static String newPassphrase(Path file) throws Problem {
+    static String newPassphrase(Path file) throws Problem {
         // The program at a pipe's other end may be asking for a passphrase of its own.
         boolean mayAsk = !file.equals(PIPE) || System.getenv(PASSPHRASE) != null;
         Optional<String> passphrase =
@@ -220,7 +220,7 @@ final class KeysCommand {
         return passphrase.get();
     }
 
-    private static byte[] unsealed(byte[] file) throws Problem {
+    static byte[] unsealed(byte[] file) throws Problem {
         if (!FileFormat.SEALED_KEYS.isHeadingOf(file)) return file;
         return SealedKeys.open(
                 file,

@@ -44,6 +44,7 @@ public final class Main {
             CardCommand.class,
             BridgeCommand.class,
             WebCommand.class,
+            NetworkCommand.class,
             TestnetCommand.class,
             StatusCommand.class,
             LookupCommand.class,
@@ -97,9 +98,10 @@ public final class Main {
     }
 
     private static void checkNeedsNoDaemon(String command) throws Problem {
-        if (command.startsWith("-") || Set.of("tip", "desk", "newsroom").contains(command)) return;
+        if (command.startsWith("-")
+                || Set.of("tip", "desk", "newsroom", "network").contains(command)) return;
         throw new Problem(
-                "On this system Hollowmere has only the commands `tip`, `desk` and `newsroom`.",
+                "On this system Hollowmere has only the commands `tip`, `desk`, `newsroom` and `network`.",
                 "Run routers, hosts and bridges on Linux.");
     }
 

@@ -56,6 +56,11 @@ final class StatusCommand extends ClientCommand {
                         tunnels.number("outbound")));
         text.append("\nTraffic       ").append(traffic(status.object("traffic"), status.flag("listed")));
         text.append("\nVersion       ").append(status.text("version"));
+        if (status.all().containsKey("network_file")) {
+            Fields file = status.object("network_file");
+            text.append(
+                    "\nNetwork file  edition %s, good until %s".formatted(file.text("edition"), file.text("expires")));
+        }
         inTrouble = Boolean.TRUE.equals(status.all().get("host_in_trouble"));
         if (status.all().containsKey("mail_host"))
             text.append("\nMail host     ").append(host(status.text("mail_host")));

@@ -22,7 +22,7 @@ import picocli.CommandLine.ScopeType;
         name = "testnet",
         description = {
             "Run a private network on this machine, in the background.",
-            "Router K keeps its data, log and pid in DIR/K, and DIR/bootstrap lets other routers join."
+            "Router K keeps its data, log and pid in DIR/K, and DIR/network or DIR/bootstrap lets other programs join."
         })
 final class TestnetCommand {
     @Option(

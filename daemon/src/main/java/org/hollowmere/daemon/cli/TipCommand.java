@@ -60,7 +60,7 @@ final class TipCommand {
 
         @Override
         public Integer call() throws Problem, InterruptedException {
-            BootstrapOptions joining = join.joining();
+            BootstrapOptions joining = join.forPage().joining();
             page.serve(new SourcePages(joining, "", waits.choose(RandomDelay.BEFORE_CALLING, joining)));
             return 0;
         }
@@ -109,7 +109,7 @@ final class TipCommand {
             if (joinByInvitation) {
                 System.err.println(Text.of("invitation_routers_warning"));
                 joining = joining.by(invitation.routers());
-            } else if (joining.cards().isEmpty() && !invitation.routers().isEmpty()) {
+            } else if (joining.allCards().isEmpty() && !invitation.routers().isEmpty()) {
                 throw Text.problem("only_invitation_routers");
             }
             onPrivateNetwork = joining.isPrivateNetwork();

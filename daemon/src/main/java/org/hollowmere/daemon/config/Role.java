@@ -2,10 +2,13 @@ package org.hollowmere.daemon.config;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
+import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.router.RouterSetup;
 import org.hollowmere.core.stream.memory.StreamPartitions;
@@ -14,6 +17,7 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.daemon.traffic.DataSize;
 import org.hollowmere.daemon.traffic.MonthlyCap;
 import org.hollowmere.node.BootstrapFile;
+import org.hollowmere.node.network.NetworkFiles;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
@@ -91,16 +95,20 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
     /** It has been an unlisted router on the public internet, or one of its cards came with the program. */
     private static boolean joinsRealNetwork(Settings settings, DataDirectory directory) throws Problem {
         if (!directory.hasRouterIdentity() && RouterSetup.hasPublicPeers(directory.savedPeers())) return true;
-        Path bootstrap = settings.bootstrap();
-        if (bootstrap == null) return false;
         var crypto = new SodiumCrypto();
-        List<Endpoint> packaged = BootstrapFile.readPackaged(crypto).stream()
+        if (settings.bootstrap() == null && settings.network().file() == null) return false;
+        var cards = new ArrayList<>(BootstrapFile.readPackaged(crypto));
+        NetworkFiles.packaged().ifPresent(file -> cards.addAll(file.listing().cards()));
+        List<Endpoint> packaged = cards.stream()
                 .map(card -> card.contact().endpoint())
                 .filter(Internet.PUBLIC::mayDial)
                 .toList();
-        return !packaged.isEmpty()
-                && BootstrapFile.read(bootstrap, crypto).stream()
-                        .anyMatch(card -> packaged.contains(card.contact().endpoint()));
+        if (packaged.isEmpty()) return false;
+        var named = new ArrayList<RouterInfo>();
+        for (Path file : Arrays.asList(settings.bootstrap(), settings.network().file())) {
+            if (file != null) named.addAll(BootstrapFile.read(file, crypto));
+        }
+        return named.stream().anyMatch(card -> packaged.contains(card.contact().endpoint()));
     }
 
     private static void checkCap(Settings settings, boolean listed) throws Problem {

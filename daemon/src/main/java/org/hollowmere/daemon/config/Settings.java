@@ -35,11 +35,12 @@ public record Settings(
         AppSettings apps,
         @Nullable Path bridge,
         @Nullable MonthlyCap monthlyCap,
-        long sleepMillis) {
+        long sleepMillis,
+        NetworkSettings network) {
     public static final int DEFAULT_PORT = 7470;
     public static final int DEFAULT_MAIL_QUOTA_MIB = 2048;
 
-    /** With no bridge, cap or sleep. */
+    /** With no bridge, cap, sleep or network file of its own. */
     public Settings(
             Path data,
             InetSocketAddress listen,
@@ -72,7 +73,8 @@ public record Settings(
                 apps,
                 null,
                 null,
-                RouterConfig.NO_SLEEP);
+                RouterConfig.NO_SLEEP,
+                NetworkSettings.NONE);
     }
 
     /** A relay with a small cap is not promoted. */

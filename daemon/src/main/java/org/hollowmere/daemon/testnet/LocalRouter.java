@@ -57,6 +57,8 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
         command.addAll(List.of("--listen", listen()));
         if (!moreOptions.contains("--up-kbit")) command.addAll(List.of("--up-kbit", Integer.toString(upKbit)));
         command.addAll(List.of("--bootstrap", data.resolveSibling("bootstrap").toString()));
+        Path network = data.resolveSibling(TestnetKeeper.FILE);
+        if (Files.exists(network)) command.addAll(List.of("--network", network.toString()));
         if (floodfill) command.add("--floodfill");
         if (Files.exists(hostKey())) { // A small testnet cannot spare two relays.
             command.addAll(List.of("--newsroom-host", hostKey().toString(), "--newsroom-relay"));

@@ -56,7 +56,11 @@ public record Testnet(Path directory, List<LocalRouter> routers) {
             Files.createDirectories(directory);
             Files.write(directory.resolve(ADDRESSES), addresses);
             Testnet network = open(directory);
-            Files.write(directory.resolve("bootstrap"), network.floodfillCards());
+            List<RouterInfo> cards = network.floodfillCards();
+            Files.write(
+                    directory.resolve("bootstrap"),
+                    cards.stream().map(RouterInfo::revealText).toList());
+            new TestnetKeeper(network.directory).sign(cards);
             return network;
         } catch (IOException e) {
             throw Problem.cannot("set up a testnet in " + directory, e, "Choose another --dir.");
@@ -138,14 +142,13 @@ public record Testnet(Path directory, List<LocalRouter> routers) {
         }
     }
 
-    private List<String> floodfillCards() throws Problem {
+    private List<RouterInfo> floodfillCards() throws Problem {
         var crypto = new SodiumCrypto();
-        var cards = new ArrayList<String>();
+        var cards = new ArrayList<RouterInfo>();
         for (LocalRouter router : routers) {
             var identity = new DataDirectory(router.data()).routerIdentity();
             if (!router.floodfill()) continue;
-            cards.add(RouterInfo.introduction(identity, UdpSocket.endpointOf(router.address()), crypto)
-                    .revealText());
+            cards.add(RouterInfo.introduction(identity, UdpSocket.endpointOf(router.address()), crypto));
         }
         return cards;
     }

@@ -22,11 +22,11 @@ public record WebPage(byte[] html) {
 
     /** With no routers or no bridges, it asks its user for them as the program does. */
     public static WebPage of(BootstrapOptions joining) throws Problem {
-        if (!joining.cards().isEmpty()) ClientRouter.checkCards(joining);
+        if (!joining.allCards().isEmpty()) ClientRouter.checkCards(joining);
         checkBridges(joining);
         String network = new String(
                 Json.line(Json.object(
-                        "cards", String.join("\n", joining.cards()),
+                        "cards", String.join("\n", joining.allCards()),
                         "bridges", String.join("\n", joining.bridges().revealLines()),
                         "testnet", joining.testnet())),
                 UTF_8);

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Optional;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
@@ -27,11 +28,13 @@ class JoinOptionsTest {
         System.setProperty("hollowmere.home", home.toString());
         Files.writeString(home.resolve("bootstrap"), OLD);
         var options = new JoinOptions();
-        BootstrapOptions kept = options.over(options.toKeep());
+        BootstrapOptions kept = options.over(options.toKeep(), Optional.empty());
         assertThat(kept.orPackaged().cards()).contains(OLD);
 
         Files.writeString(home.resolve("bootstrap"), NEW);
-        assertThat(options.over(kept).orPackaged().cards()).contains(NEW).doesNotContain(OLD);
+        assertThat(options.over(kept, Optional.empty()).orPackaged().cards())
+                .contains(NEW)
+                .doesNotContain(OLD);
     }
 
     private static String card(int host) {

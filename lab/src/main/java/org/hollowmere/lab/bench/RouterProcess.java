@@ -11,6 +11,7 @@ import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.AppSettings;
+import org.hollowmere.daemon.config.NetworkSettings;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.lab.bench.SharedScenarioState.Column;
 import org.hollowmere.lab.history.HistoryWriter;
@@ -83,6 +84,7 @@ public final class RouterProcess {
                 apps,
                 null,
                 null,
-                role == Line.Role.SLEEPER ? UNTIL_WOKEN_MILLIS : RouterConfig.NO_SLEEP);
+                role == Line.Role.SLEEPER ? UNTIL_WOKEN_MILLIS : RouterConfig.NO_SLEEP,
+                NetworkSettings.NONE);
     }
 }

@@ -134,6 +134,10 @@ public final class DeskPages implements LocalSite.Pages {
                 if (!request.fields("query").isEmpty()) desk.inbox.search(request.field("query"));
                 check(desk.session, CHECK_TIMEOUT);
             }
+            case "POST mirror" -> {
+                desk.session.askMirror();
+                check(desk.session, CHECK_TIMEOUT);
+            }
             case "POST search" -> desk.inbox.search(request.field("clear").isEmpty() ? request.field("query") : "");
             case "POST change" -> desk.inbox.change(request);
             case "POST delete" -> {

@@ -98,6 +98,7 @@ final class InboxPage {
         List<String> warnings = session.warnings();
         values.putAll(Json.object(
                 "journalist", session.desk().profile().name(), "status", session.status(), "warnings", warnings));
+        values.put("mirror_warning", session.mirrorWarning());
         request.page("journalist/inbox", values, problem);
         if (!request.isAutomatic()) session.desk().warnings().onShown(warnings);
     }

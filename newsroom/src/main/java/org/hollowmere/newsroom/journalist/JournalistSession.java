@@ -36,6 +36,7 @@ public final class JournalistSession implements AutoCloseable {
     private volatile List<String> fileWarnings = List.of();
     private volatile String transfer = "";
     private volatile long checkedAtSeconds;
+    private volatile boolean stranded;
     private volatile boolean closed;
 
     /** Takes over the desk. */
@@ -55,6 +56,7 @@ public final class JournalistSession implements AutoCloseable {
         all.addAll(desk.warnings().texts());
         all.addAll(letterWarnings);
         all.addAll(fileWarnings);
+        all.addAll(desk.joining().network().notices());
         try {
             if (desk.inbox().outbox().hasDeletions()) all.add(Text.of("warning_unconfirmed_deletions"));
         } catch (IOException e) {
@@ -76,12 +78,23 @@ public final class JournalistSession implements AutoCloseable {
         checksUnderWay.incrementAndGet();
         try {
             letterWarnings = connected().sync();
+            stranded = false;
             checkedAtSeconds = Instant.now().getEpochSecond();
             filesDue.release();
         } catch (Problem e) {
-            letterWarnings = List.of(e.what() + " " + e.hint());
+            stranded = e.key().equals(ClientRouter.STRANDED);
+            letterWarnings = List.of(stranded ? e.what() : e.what() + " " + e.hint());
             checksUnderWay.decrementAndGet();
         }
+    }
+
+    /** What a journalist must agree to before {@link #askMirror}. Empty unless a mirror may help. */
+    String mirrorWarning() {
+        return stranded ? desk.joining().network().mirrorWarning() : "";
+    }
+
+    void askMirror() throws Problem {
+        if (stranded) desk.joining().network().refreshFromMirror();
     }
 
     /** Fetches letters and does nothing else. Says whether all were fetched in time; if not, it goes on in the background. */

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Set;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.networkfile.NetworkFile;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Invitation;
@@ -20,6 +21,7 @@ import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.WitnessStore;
+import org.hollowmere.node.network.KnownNetwork;
 import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.node.system.OperatingSystem;
@@ -42,6 +44,7 @@ public final class JournalistStore implements AutoCloseable {
     private final Inbox inbox;
     private final StoredWarnings warnings;
     private volatile Profile profile;
+    private volatile KnownNetwork network = KnownNetwork.NONE;
 
     private JournalistStore(Path folder, Closeable lock, Vault vault) throws IOException {
         this.folder = folder;
@@ -75,6 +78,8 @@ public final class JournalistStore implements AutoCloseable {
             Path draft = folder.resolve(VAULT + ".new");
             try (Vault vault = Vault.create(draft, passphrase)) {
                 vault.put(Vault.Kind.PROFILE, null, profile::write);
+                Optional<NetworkFile> file = joining.network().file();
+                if (file.isPresent()) save(file.get(), vault);
                 Keyring.create(vault);
                 KnownNewsroom.create(vault);
             }
@@ -181,16 +186,51 @@ public final class JournalistStore implements AutoCloseable {
         }
     }
 
-    /** From now on the router joins by these cards. */
+    /** From now on the router joins in this way, and the desk keeps its network file, or forgets the one that it had. */
     public void join(BootstrapOptions joining) throws Problem {
-        if (joining.equals(profile.joining())) return;
-        var changed = new Profile(profile.key(), profile.name(), profile.invitation(), joining);
+        var changed = new Profile(profile.key(), profile.name(), profile.invitation(), joining.on(KnownNetwork.NONE));
         try {
-            vault.put(Vault.Kind.PROFILE, null, changed::write);
+            if (!changed.joining().equals(profile.joining())) vault.put(Vault.Kind.PROFILE, null, changed::write);
             profile = changed;
+            if (joining.network().file().isEmpty() && networkFile().isPresent())
+                vault.put(Vault.Kind.NETWORK_FILE, null, _ -> {});
         } catch (IOException e) {
             throw problem(e);
         }
+        network = joining.network();
+        network.keepIn(this::keep);
+    }
+
+    /** The newest that it has had. */
+    public Optional<NetworkFile> networkFile() throws Problem {
+        try {
+            byte[] bytes =
+                    vault.get(Vault.Kind.NETWORK_FILE, null, WireReader::rest).orElse(new byte[0]);
+            return bytes.length == 0
+                    ? Optional.empty()
+                    : Optional.of(NetworkFile.read(bytes, Platform.current().crypto()));
+        } catch (Malformed _) {
+            return Optional.empty(); // A later release wrote it.
+        } catch (IOException e) {
+            throw problem(e);
+        }
+    }
+
+    /** As {@link #join} last set it. */
+    public BootstrapOptions joining() {
+        return profile.joining().on(network);
+    }
+
+    private void keep(NetworkFile file) {
+        try {
+            if (!networkFile().equals(Optional.of(file))) save(file, vault);
+        } catch (Problem | IOException _) {
+            // It can be fetched again, and saving the peers reports a disk that fails.
+        }
+    }
+
+    private static void save(NetworkFile file, Vault vault) throws IOException {
+        vault.put(Vault.Kind.NETWORK_FILE, null, out -> out.bytes(file.toBytes()));
     }
 
     /** For when the newsroom has none of the hosts that this desk knows. The next check asks the invitation's. */
@@ -211,7 +251,7 @@ public final class JournalistStore implements AutoCloseable {
     public ClientRouter startRouter() throws Problem {
         try {
             byte[] peers = vault.get(Vault.Kind.PEERS, null, WireReader::rest).orElse(new byte[0]);
-            return ClientRouter.start(profile.joining().orPackaged(), peers, new SavedWitnesses());
+            return ClientRouter.start(joining().orPackaged(), peers, new SavedWitnesses());
         } catch (IOException e) {
             throw problem(e);
         }

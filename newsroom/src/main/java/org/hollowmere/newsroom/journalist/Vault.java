@@ -71,7 +71,8 @@ final class Vault implements Closeable {
         OUTRANKED_PREKEY,
         CANARY,
         EPOCH,
-        LOST_MAIL
+        LOST_MAIL,
+        NETWORK_FILE
     }
 
     /** Only earlier versions wrote these. They go at the first check. */

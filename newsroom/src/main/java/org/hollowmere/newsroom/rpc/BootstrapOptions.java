@@ -2,12 +2,14 @@ package org.hollowmere.newsroom.rpc;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.BootstrapFile;
 import org.hollowmere.node.bridge.Bridges;
+import org.hollowmere.node.network.KnownNetwork;
 import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +18,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cards routers' contact cards, as text
  * @param bridges if there are any, it sends no UDP
+ * @param network adds the cards of its file, if it has one
  */
-public record BootstrapOptions(List<String> cards, boolean testnet, int upKbit, Bridges bridges) {
+public record BootstrapOptions(List<String> cards, boolean testnet, int upKbit, Bridges bridges, KnownNetwork network) {
+    public BootstrapOptions(List<String> cards, boolean testnet, int upKbit, Bridges bridges) {
+        this(cards, testnet, upKbit, bridges, KnownNetwork.NONE);
+    }
+
     public BootstrapOptions(List<String> cards, boolean testnet, int upKbit) {
         this(cards, testnet, upKbit, Bridges.NONE);
     }
@@ -29,14 +36,26 @@ public record BootstrapOptions(List<String> cards, boolean testnet, int upKbit, 
         return cards.stream().map(RouterInfo::revealText).toList();
     }
 
-    /** With no cards of its own, it has those that the installed program has now. */
+    public List<String> allCards() {
+        if (network.file().isEmpty()) return cards;
+        return Stream.concat(cards.stream(), network.cards().stream().map(RouterInfo::revealText))
+                .distinct()
+                .toList();
+    }
+
+    /** Whoever uses a bridge hides that they use Hollowmere, and a request to a mirror would show it. */
+    public boolean mayAskMirror() {
+        return bridges.isEmpty() && network.hasMirrors();
+    }
+
+    /** With no cards of its own or from a network file, it has those that the installed program has now. */
     public BootstrapOptions orPackaged() throws Problem {
-        return cards.isEmpty() ? by(cardsFrom(null)) : this;
+        return allCards().isEmpty() ? by(cardsFrom(null)) : this;
     }
 
     /** Whether it is a testnet with no card on the public internet. Only there may a source's safeguards be off unasked. */
     public boolean isPrivateNetwork() {
-        return testnet && cards.stream().noneMatch(BootstrapOptions::isPublic);
+        return testnet && allCards().stream().noneMatch(BootstrapOptions::isPublic);
     }
 
     private static boolean isPublic(String card) {
@@ -48,11 +67,16 @@ public record BootstrapOptions(List<String> cards, boolean testnet, int upKbit, 
         }
     }
 
+    /** By these cards alone. */
     public BootstrapOptions by(List<String> otherCards) {
         return new BootstrapOptions(otherCards, testnet, upKbit, bridges);
     }
 
     public BootstrapOptions through(Bridges others) {
-        return new BootstrapOptions(cards, testnet, upKbit, others);
+        return new BootstrapOptions(cards, testnet, upKbit, others, network);
+    }
+
+    public BootstrapOptions on(KnownNetwork other) {
+        return new BootstrapOptions(cards, testnet, upKbit, bridges, other);
     }
 }

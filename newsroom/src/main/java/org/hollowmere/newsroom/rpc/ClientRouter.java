@@ -32,6 +32,9 @@ import org.hollowmere.text.Text;
 
 /** A client-only router inside this process. It has a new identity at each start, and never touches a disk. */
 public final class ClientRouter implements AutoCloseable {
+    /** The key of the problem that a newer network file from a mirror may solve. */
+    public static final String STRANDED = "stranded";
+
     /** With fewer relays than this, a handful of machines would often hold both ends of a tunnel. */
     private static final int RELAYS_TO_HIDE_AMONG = 50;
 
@@ -54,19 +57,31 @@ public final class ClientRouter implements AutoCloseable {
         Transport open(boolean knowsIpv6) throws IOException;
     }
 
-    private final RouterLoop loop;
-    private final boolean testnet;
+    /** Another takes its place if a mirror has given new cards. */
+    private record Running(RouterLoop loop, WitnessWriter witnesses) {}
+
+    @FunctionalInterface
+    private interface Launcher {
+        Running launch() throws Problem;
+    }
+
+    private final BootstrapOptions joining;
+    private final Launcher launcher;
     private final Duration firstAnswer;
-    private final WitnessWriter witnesses;
+    private volatile RouterLoop loop;
+    private volatile WitnessWriter witnesses;
+    private boolean closed;
 
     /** A router builds tunnels among fewer relays than it needs to call itself ready. */
     private volatile boolean hadTunnels;
 
-    private ClientRouter(RouterLoop loop, BootstrapOptions joining, WitnessWriter witnesses) {
-        this.loop = loop;
-        testnet = joining.testnet();
+    private ClientRouter(BootstrapOptions joining, Launcher launcher) throws Problem {
+        this.joining = joining;
+        this.launcher = launcher;
         firstAnswer = joining.bridges().isEmpty() ? FIRST_ANSWER : FIRST_ANSWER_BY_BRIDGE;
-        this.witnesses = witnesses;
+        Running first = launcher.launch();
+        loop = first.loop;
+        witnesses = first.witnesses;
     }
 
     /** Returns at once, and joins in the background. {@code savedPeers} may have no bytes. */
@@ -80,17 +95,19 @@ public final class ClientRouter implements AutoCloseable {
         Line line = knowsIpv6 -> joining.bridges().isEmpty()
                 ? Machine.linked().udpForClient(knowsIpv6)
                 : BridgeTransport.open(joining.bridges(), knowsIpv6);
-        return start(joining, savedPeers, witnesses, line, Harness.NONE);
+        return new ClientRouter(joining, () -> launch(joining, savedPeers, witnesses, line, Harness.NONE));
     }
 
     /** For the lab, whose emulated line is at a known address. Only a testnet allows that. */
     public static ClientRouter startInHarness(BootstrapOptions joining, InetSocketAddress address, Harness harness)
             throws Problem {
         if (!joining.testnet()) throw new IllegalArgumentException("a harness needs a testnet");
-        return start(joining, new byte[0], WitnessStore.inMemory(), _ -> UdpSocket.bind(address), harness);
+        return new ClientRouter(
+                joining,
+                () -> launch(joining, new byte[0], WitnessStore.inMemory(), _ -> UdpSocket.bind(address), harness));
     }
 
-    private static ClientRouter start(
+    private static Running launch(
             BootstrapOptions joining, byte[] savedPeers, WitnessStore witnesses, Line line, Harness harness)
             throws Problem {
         byte[] earlierWitnesses = witnesses.load();
@@ -112,8 +129,9 @@ public final class ClientRouter implements AutoCloseable {
             // Before the first turn, or a checkpoint could replace the earlier witnesses without naming them.
             restore(earlierWitnesses, loop.router());
             loop.router().checkpointWitnessesTo(writer::offer);
+            joining.network().handTo(loop.router());
             loop.start();
-            return new ClientRouter(loop, joining, writer);
+            return new Running(loop, writer);
         } catch (IOException _) {
             throw Text.problem("no_network");
         }
@@ -138,7 +156,7 @@ public final class ClientRouter implements AutoCloseable {
         var cards = new ArrayList<RouterInfo>();
         var crypto = new SodiumCrypto();
         try {
-            for (String card : joining.cards()) cards.add(RouterInfo.parse(card, crypto));
+            for (String card : joining.allCards()) cards.add(RouterInfo.parse(card, crypto));
         } catch (Malformed _) {
             throw Text.problem("bad_card");
         }
@@ -165,6 +183,27 @@ public final class ClientRouter implements AutoCloseable {
 
     /** The same, for a caller that can wait while it {@linkplain StreamNetwork#lacksSafeRoute makes no call}. */
     public StreamNetwork openPatientTransport() throws Problem {
+        try {
+            return awaitTunnels();
+        } catch (Problem e) {
+            boolean lacksRouters = e.key().equals("udp_blocked") || (e.key().equals("no_network") && !hasJoined());
+            if (!lacksRouters || !joining.mayAskMirror()) throw e;
+            stop();
+            if (!joining.network().userAllowsMirror()) throw Text.problem(STRANDED);
+            joining.network().refreshFromMirror();
+            relaunch();
+            return awaitTunnels();
+        }
+    }
+
+    private synchronized void relaunch() throws Problem {
+        if (closed) throw Text.problem("router_stopped");
+        Running next = launcher.launch();
+        loop = next.loop;
+        witnesses = next.witnesses;
+    }
+
+    private StreamNetwork awaitTunnels() throws Problem {
         StreamNetwork network = onLoop(this::openDestination).orElseThrow(() -> Text.problem("router_stopped"));
         try {
             if (!Futures.completesWithin(network.ready(), firstAnswer) && !onLoop(this::hasHeardAnybody))
@@ -174,10 +213,13 @@ public final class ClientRouter implements AutoCloseable {
             network.close();
             Problem why = onLoop(this::whyNoTunnels);
             // It has tried peers of any role. If it saw the line come up, they would all count against the next router.
-            if (!onLoop(this::hasHeardAnybody)) close();
+            if (!onLoop(this::hasHeardAnybody)) stop();
             throw why;
         }
         hadTunnels = true;
+        joining.network()
+                .onNetworkTime(onLoop(() ->
+                        loop.router().clock().isSynchronised() ? loop.router().networkTime() : 0));
         witnesses.flush(); // Those who have seen it start must be on record, however slow the disk is.
         return network;
     }
@@ -191,7 +233,7 @@ public final class ClientRouter implements AutoCloseable {
     }
 
     public boolean isTooSmallToHideIn() throws Problem {
-        return testnet || onLoop(() -> loop.router().status().knownRelays()) < RELAYS_TO_HIDE_AMONG;
+        return joining.testnet() || onLoop(() -> loop.router().status().knownRelays()) < RELAYS_TO_HIDE_AMONG;
     }
 
     /** Its guards, and routers to join by. */
@@ -201,6 +243,16 @@ public final class ClientRouter implements AutoCloseable {
 
     @Override
     public void close() {
+        synchronized (this) {
+            if (closed) return;
+            closed = true;
+        }
+        stop();
+        joining.network().save();
+        if (hadTunnels) joining.network().tellNotices();
+    }
+
+    private void stop() {
         loop.execute(this::offerLastWitnesses);
         loop.execute(() -> {
             loop.destinations().closeAll();

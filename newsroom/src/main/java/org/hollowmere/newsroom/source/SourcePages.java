@@ -193,6 +193,8 @@ public final class SourcePages implements LocalSite.Pages {
         Invitation invitation = visit.invitation;
         planned = null;
         try {
+            if (!request.field("use-mirror").isEmpty() && visit.joining.mayAskMirror())
+                joining.network().refreshFromMirror();
             ClientRouter.checkCards(visit.joining);
             if (!atOnce && !gap.tryBegin()) {
                 planned = visit;
@@ -204,11 +206,22 @@ public final class SourcePages implements LocalSite.Pages {
             }
             request.redirect(planned != null && request.path().equals("call") ? TOO_EARLY : "");
         } catch (Problem e) {
+            if (e.key().equals(ClientRouter.STRANDED)
+                    && request.field("use-mirror").isEmpty()) {
+                request.page(
+                        "source/mirror",
+                        Json.object(
+                                "invitation",
+                                invitationText,
+                                "warning",
+                                joining.network().mirrorWarning()));
+                return;
+            }
             if (visit.byItsRouters || invitation.routers().isEmpty() || (router != null && router.hasJoined())) throw e;
             request.page(
                     "source/routers",
                     Json.object("invitation", invitationText),
-                    joining.cards().isEmpty() ? null : e);
+                    joining.allCards().isEmpty() ? null : e);
         }
     }
 
@@ -305,6 +318,7 @@ public final class SourcePages implements LocalSite.Pages {
             return;
         }
         Map<String, Object> values = describe(at);
+        values.put("notices", joining.network().notices());
         if (open == null) {
             boolean returning = request.path().equals("return");
             values.putAll(

@@ -1,5 +1,6 @@
 package org.hollowmere.node.bridge;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,10 +13,12 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.networkfile.NetworkFile;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
+import org.hollowmere.node.network.NetworkFiles;
 import org.hollowmere.node.store.SmallFiles;
 import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
@@ -49,11 +52,16 @@ public final class Bridges {
         this.proxy = proxy;
     }
 
-    /** It must name a bridge, or whoever gave it would send UDP in the belief that they do not. */
+    /** A list, or a network file for its public bridges. It must name a bridge, or whoever gave it would send UDP in the belief that they do not. */
     public static Bridges read(Path file) throws Problem {
         try {
+            byte[] bytes = SmallFiles.read(file, NetworkFile.MAX_TEXT_BYTES);
+            if (!NetworkFile.isMeant(bytes)) {
+                byte[] list = SmallFiles.read(new ByteArrayInputStream(bytes), MAX_BYTES);
+                return parse(new String(list, StandardCharsets.UTF_8), "the bridge file " + file);
+            }
             return parse(
-                    new String(SmallFiles.read(file, MAX_BYTES), StandardCharsets.UTF_8), "the bridge file " + file);
+                    String.join("\n", NetworkFiles.parse(bytes, file).listing().bridges()), "the network file " + file);
         } catch (IOException e) {
             throw Problem.cannot("read the bridge file " + file, e, HOW_TO_GET_ONE + ", and save it in a file.");
         }

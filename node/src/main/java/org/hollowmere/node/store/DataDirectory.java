@@ -14,9 +14,12 @@ import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.networkfile.NetworkFile;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -69,6 +72,11 @@ public record DataDirectory(Path root) {
     /** Loads a bridge's secret key, creating it at first use. Needs no lock. */
     public Seed bridgeKey() throws Problem {
         return key(root.resolve("bridge.key"), FileFormat.BRIDGE_KEY);
+    }
+
+    /** Loads the key of a testnet's keeper, creating it at first use. */
+    public Seed keeperKey() throws Problem {
+        return key(root.resolve("keeper.key"), FileFormat.KEEPER_KEY);
     }
 
     /** Whether a bridge has used it, and no router is running on it. */
@@ -296,6 +304,23 @@ public record DataDirectory(Path root) {
 
     public void savePeers(byte[] peers) throws IOException {
         PrivateFiles.replace(root.resolve("peers"), FileFormat.PEERS.wrap(peers));
+    }
+
+    /** The newest network file that the router has had. A damaged one is ignored, since it can be fetched again. */
+    public Optional<NetworkFile> savedNetworkFile() {
+        Path file = root.resolve("network");
+        try {
+            if (Files.exists(file))
+                return Optional.of(
+                        NetworkFile.parse(SmallFiles.read(file, NetworkFile.MAX_TEXT_BYTES), new SodiumCrypto()));
+        } catch (IOException | Malformed e) {
+            LoggerFactory.getLogger("store").warn("Ignoring the saved network file {}: {}", file, e.getMessage());
+        }
+        return Optional.empty();
+    }
+
+    public void saveNetworkFile(NetworkFile file) throws IOException {
+        PrivateFiles.replace(root.resolve("network"), file.toText().getBytes(StandardCharsets.US_ASCII));
     }
 
     static boolean isName(String name) {

@@ -18,6 +18,7 @@ public enum FileFormat {
     SEALED_KEYS("hollowmere sealed keys 1\n"),
     READERS("hollowmere readers 1\n"),
     ROOT_KEY("hollowmere newsroom root key 1\n"),
+    KEEPER_KEY("hollowmere keeper key 1\n"),
     MAIL_GROUP("hollowmere mail group 1\n"),
     TRAFFIC("hollowmere traffic 1\n"),
     PEERS("hollowmere peers 1\n");

@@ -12,9 +12,13 @@ public final class SmallFiles {
     /** All of it. A longer one fails, and is read no further. */
     public static byte[] read(Path file, int maxBytes) throws IOException {
         try (InputStream in = Files.newInputStream(file)) {
-            byte[] bytes = in.readNBytes(maxBytes);
-            if (in.read() >= 0) throw new IOException("it is longer than " + maxBytes / 1024 + " KiB");
-            return bytes;
+            return read(in, maxBytes);
         }
+    }
+
+    public static byte[] read(InputStream in, int maxBytes) throws IOException {
+        byte[] bytes = in.readNBytes(maxBytes);
+        if (in.read() >= 0) throw new IOException("it is longer than " + maxBytes / 1024 + " KiB");
+        return bytes;
     }
 }

@@ -14,6 +14,7 @@ import org.hollowmere.core.netdb.record.ReadersTarget;
 import org.hollowmere.core.netdb.record.RecordTarget;
 import org.hollowmere.core.netdb.record.RenewalTarget;
 import org.hollowmere.core.netdb.record.RouterInfoTarget;
+import org.hollowmere.core.networkfile.NetworkFileTarget;
 import org.hollowmere.core.router.SavedPeersTarget;
 import org.hollowmere.core.stream.PlaceTarget;
 import org.hollowmere.core.stream.StreamTarget;
@@ -64,6 +65,7 @@ enum Targets {
     MAIL_RECORDS(MailRecordTarget::new),
     DROPS(DropTarget::new),
     NETWORK(NetworkTarget::new),
+    NETWORK_FILE(NetworkFileTarget::new),
     NEWSROOM(NewsroomTarget::new),
     OLD_FORMATS(() -> new AnyOf(new OldFormatTarget())),
     PLACES(PlaceTarget::new),

@@ -16,6 +16,9 @@ public record NetworkSize(int relays, int floodfills) {
     /** The most peers that a router saves, or starts with. */
     public static final int MAX_SAVED_PEERS = 255;
 
+    /** Of the peers to join through: those that were saved, and cards and backups that came later. */
+    public static final int MAX_INTRODUCERS = 4 * MAX_SAVED_PEERS;
+
     public boolean isTooSmall() {
         return relays < MIN_RELAYS || floodfills < MIN_FLOODFILLS;
     }

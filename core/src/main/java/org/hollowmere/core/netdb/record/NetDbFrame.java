@@ -40,6 +40,9 @@ public final class NetDbFrame {
     /** The type of a {@link #SIGNED_CALL} that asks a contact card whether to dial it. It is no frame of its own. */
     public static final int REFERRAL = 27;
 
+    /** A call that names the caller's edition of the network file. The answer is a newer file, or empty. */
+    public static final int NETWORK_FILE = 27;
+
     private NetDbFrame() {}
 
     public static FrameKind kindOf(int type) {

@@ -1,6 +1,7 @@
 package org.hollowmere.core.netdb.record;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.link.Contact;
@@ -63,6 +64,23 @@ public sealed interface NetDbReply {
         }
     }
 
+    /** One of {@code count} pieces of the network file. Only the whole can be verified. */
+    record FilePiece(int count, byte[] bytes) implements NetDbReply {
+        /** It fits one datagram. */
+        private static final int SIZE = 920;
+
+        public static int countFor(int fileLength) {
+            return Math.ceilDiv(fileLength, SIZE);
+        }
+
+        /** NOT_FOUND if the file has no such piece. */
+        public static NetDbReply of(byte[] file, int index) {
+            if (index >= countFor(file.length)) return Status.NOT_FOUND;
+            int end = Math.min(file.length, (index + 1) * SIZE);
+            return new FilePiece(countFor(file.length), Arrays.copyOfRange(file, index * SIZE, end));
+        }
+    }
+
     enum Status implements NetDbReply {
         STORED,
         /** There is no such record to return or renew. */
@@ -89,6 +107,7 @@ public sealed interface NetDbReply {
                     case 3 -> new Relays(in.rest());
                     case 4 -> new Denied(Denial.readAll(in));
                     case 5 -> new Found(LeaseRecord.read(in), new SlotSet(in.u8()));
+                    case 6 -> new FilePiece(in.u8(), in.rest());
                     default -> throw new Malformed("unknown reply");
                 });
     }
@@ -109,6 +128,7 @@ public sealed interface NetDbReply {
                         ? record.write(out.u8(1))
                         : record.write(out.u8(5)).u8(others.bits());
             case Relays(byte[] bytes) -> out.u8(3).bytes(bytes);
+            case FilePiece(int count, byte[] bytes) -> out.u8(6).u8(count).bytes(bytes);
             case Denied(List<Denial> denials) -> Denial.writeAll(denials, out.u8(4));
             case Status status -> out.u8(0).u8(status.ordinal());
             case AliasEntries(List<AliasSlot.Entry> entries) -> {

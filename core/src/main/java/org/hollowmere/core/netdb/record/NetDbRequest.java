@@ -40,6 +40,9 @@ public sealed interface NetDbRequest {
         private static final int SIZE = 300;
     }
 
+    /** One piece of the network file. It names no edition, so every asker's requests are alike. */
+    record FindNetworkFile(int piece, ReturnAddress replyTo) implements NetDbRequest {}
+
     static NetDbRequest read(WireReader in) throws Malformed {
         return switch (in.u8()) {
             case 1 -> in.end(new Store(LeaseRecord.read(in), in.flag() ? ReturnAddress.read(in) : null));
@@ -63,6 +66,10 @@ public sealed interface NetDbRequest {
                 yield new FindRelays(ReturnAddress.read(in));
             }
             case 7 -> in.end(new Update(FreshnessSignature.read(in), in.blob(), ReturnAddress.read(in)));
+            case 8 -> {
+                if (in.remaining() != FindRelays.SIZE - 1) throw new Malformed("a request for a piece is padded");
+                yield new FindNetworkFile(in.u8(), ReturnAddress.read(in));
+            }
             default -> throw new Malformed("unknown request");
         };
     }
@@ -94,6 +101,8 @@ public sealed interface NetDbRequest {
             case FindAlias(AliasSlot slot, ReturnAddress replyTo) ->
                 replyTo.write(out.u8(5).bytes(slot.reveal()));
             case FindRelays(ReturnAddress replyTo) -> replyTo.write(out.u8(6)).zeros(FindRelays.SIZE - out.length());
+            case FindNetworkFile(int piece, ReturnAddress replyTo) ->
+                replyTo.write(out.u8(8).u8(piece)).zeros(FindRelays.SIZE - out.length());
         }
         return out.toBytes();
     }

@@ -164,7 +164,7 @@ public final class Proxies {
     /** Adds peers from a backup, and returns whether any was new. */
     boolean restore(List<Contact> peers) {
         return otherPeers.addAll(peers.stream()
-                .limit(Math.max(0, NetworkSize.MAX_SAVED_PEERS + cards.size() - otherPeers.size()))
+                .limit(Math.max(0, NetworkSize.MAX_INTRODUCERS - otherPeers.size()))
                 .toList());
     }
 

@@ -100,7 +100,7 @@ public final class KnownPeers {
     public boolean restore(List<Contact> peers) {
         int before = introducers.size();
         for (Contact peer : peers) {
-            if (introducers.size() < NetworkSize.MAX_SAVED_PEERS && !introducers.contains(peer)) introducers.add(peer);
+            if (introducers.size() < NetworkSize.MAX_INTRODUCERS && !introducers.contains(peer)) introducers.add(peer);
         }
         return introducers.size() > before;
     }

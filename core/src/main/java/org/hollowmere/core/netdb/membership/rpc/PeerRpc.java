@@ -69,6 +69,11 @@ public class PeerRpc {
         call(links.dialApart(to), type, question, caller);
     }
 
+    /** Calls whoever is at the other end of that link. */
+    public void callBack(Link link, int type, byte[] question, Caller caller) {
+        call(link, type, question, caller);
+    }
+
     protected final void call(@Nullable Link link, int type, byte[] question, Caller caller) {
         long id = env.random().nextLong();
         caller.onCalling(id);

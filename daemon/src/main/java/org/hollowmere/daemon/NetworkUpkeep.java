@@ -1,0 +1,122 @@
+package org.hollowmere.daemon;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.netdb.membership.Awaited;
+import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.networkfile.NetworkFile;
+import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.daemon.api.ErrorHints;
+import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.config.Version;
+import org.hollowmere.node.BootstrapFile;
+import org.hollowmere.node.RouterLoop;
+import org.hollowmere.node.network.KnownNetwork;
+import org.hollowmere.node.network.NetworkFiles;
+import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.text.BadSettings;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A router's contact cards and network file. It keeps the newest file on the disk and, if its operator allows, asks a mirror when
+ * no router answers. An expired file only causes a warning, since a service must start again whatever the date.
+ */
+final class NetworkUpkeep implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger("router");
+
+    /** A router must be stranded at two looks in a row. */
+    private static final long LOOK_MILLIS = 10_000;
+
+    private static final long LONGEST_PAUSE_MILLIS = 3_600_000;
+
+    private final Settings settings;
+    private final KnownNetwork known;
+    private final boolean usesPackage;
+    private boolean wasStranded;
+    private long pauseMillis = LOOK_MILLIS;
+    private volatile boolean closed;
+
+    NetworkUpkeep(Settings settings, DataDirectory directory) throws Problem {
+        this.settings = settings;
+        if (settings.network().allowsMirror() && settings.bridge() != null) {
+            Problem problem = Text.problem("mirror_with_bridge");
+            throw new BadSettings(problem.what(), problem.hint());
+        }
+        usesPackage = !settings.testnet() && BootstrapFile.isAbsentOrPackaged(settings.bootstrap());
+        Optional<NetworkFile> packaged = usesPackage ? NetworkFiles.packaged() : Optional.empty();
+        // Cards of the operator's own choice may be those of another network, or the only ones that may see this
+        // router.
+        boolean hasOnlyCards = !BootstrapFile.isAbsentOrPackaged(settings.bootstrap())
+                && settings.network().file() == null;
+        Optional<NetworkFile> kept = hasOnlyCards ? Optional.empty() : directory.savedNetworkFile();
+        known = settings.network().open(packaged, kept, settings.testnet(), new KnownNetwork.User() {
+            @Override
+            public void tell(String notice) {
+                LOG.info(notice);
+            }
+        });
+    }
+
+    /** Those of the bootstrap list, and those of the network file. */
+    List<RouterInfo> cards(Crypto crypto) throws Problem {
+        List<RouterInfo> listed = List.of();
+        if (settings.bootstrap() != null) listed = BootstrapFile.read(settings.bootstrap(), crypto);
+        else if (usesPackage && settings.network().file() == null) listed = BootstrapFile.readPackaged(crypto);
+        if (known.file().isEmpty()) return listed;
+        return Stream.concat(listed.stream(), known.cards().stream()).distinct().toList();
+    }
+
+    /** Before the loop starts. */
+    void start(RouterLoop loop, DataDirectory directory) {
+        known.keepIn(file -> save(file, directory));
+        known.handTo(loop.router());
+        if (settings.network().allowsMirror()) loop.after(pauseMillis, () -> look(loop));
+    }
+
+    @Override
+    public void close() {
+        known.save();
+        closed = true;
+    }
+
+    private void save(NetworkFile file, DataDirectory directory) {
+        if (closed) return;
+        try {
+            directory.saveNetworkFile(file);
+        } catch (IOException e) {
+            LOG.warn("Cannot save the network file: {}", Problem.describe(e));
+        }
+        LOG.info("The network file is edition {}, which is good until {}", file.edition(), file.expiryDate());
+        KnownNetwork.notices(file, Version.TEXT, 0).forEach(LOG::warn);
+    }
+
+    private void look(RouterLoop loop) {
+        RouterStatus status = loop.router().status();
+        boolean stranded = status.awaited() == Awaited.PEERS
+                || status.awaited() == Awaited.SECOND_OPINION
+                || ErrorHints.isCutOff(status);
+        boolean asks = stranded && wasStranded && known.hasMirrors();
+        wasStranded = stranded;
+        pauseMillis = asks ? Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS) : LOOK_MILLIS;
+        if (asks) Thread.startVirtualThread(() -> askMirror(loop));
+        loop.after(pauseMillis, () -> look(loop));
+    }
+
+    private void askMirror(RouterLoop loop) {
+        try {
+            known.refreshFromMirror();
+            loop.execute(() -> {
+                known.handTo(loop.router());
+                loop.router().introduce(known.cards());
+            });
+        } catch (Problem e) {
+            LOG.warn(e.what());
+        }
+    }
+}
