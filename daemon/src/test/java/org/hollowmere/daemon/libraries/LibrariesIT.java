@@ -1,0 +1,196 @@
+package org.hollowmere.daemon.libraries;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Event;
+import org.hollowmere.daemon.fixture.RealNetwork;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The same cases for each language's library, on real routers. Java's has no handlers, and does not connect again. */
+class LibrariesIT {
+    @RegisterExtension
+    static final RealNetwork NETWORK = new RealNetwork(14).withMailHosts();
+
+    private static final int MIB = 1 << 20;
+    private static final int ASKERS = 9;
+    private static final int BOTS = 10;
+
+    @TempDir
+    static Path project;
+
+    @BeforeAll
+    static void install() throws Exception {
+        Library.installPackages(project);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aBotAnswersQuestionsOfEverySize(Library library) throws Exception {
+        try (Peer bot = start(library, BOTS, "bot", "live").tell("serve");
+                Peer asker = start(nextAfter(library), ASKERS, "-", "live")) {
+            String address = bot.line();
+            asker.line();
+            for (int size : new int[] {0, 5, 60_000, MIB})
+                assertThat(asker.tell("ask " + address + " " + size).line()).isEqualTo(answer(size));
+            asker.finish();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aMistakeFailsOnlyItsOwnMessage(Library library) throws Exception {
+        try (Peer reader = start(library, BOTS, "reader", "live").tell("read 2");
+                Peer sender = start(library, ASKERS, "-", "live")) {
+            String address = reader.line();
+            sender.line();
+            assertThat(sender.tell("send " + address + " 1 " + (MIB + 1) + " 2").lines(3))
+                    .containsExactly("acknowledged", "failed not_delivered too_large", "acknowledged");
+            assertThat(reader.lines(2)).containsExactly(message(0, 1), message(1, 2));
+            assertThat(sender.tell("send x" + address + " 1").line()).isEqualTo("failed not_delivered bad_address");
+            try (Peer twin = start(library, BOTS, "reader", "live")) {
+                assertThat(twin.line()).isEqualTo("error in_use");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aBacklogBeyondTheSendWindowAndTheCreditArrivesInOrder(Library library) throws Exception {
+        String address = leaveMailbox(library, "backlog", "file");
+        try (Peer sender = start(library, ASKERS, "-", "live")) {
+            sender.line();
+            assertThat(sender.tell("send " + address + (" " + MIB).repeat(12)).lines(12))
+                    .containsOnly("held");
+        }
+        try (Peer reader = start(library, BOTS, "backlog", "file").tell("read 12")) {
+            reader.line();
+            for (int seq = 0; seq < 12; seq++) assertThat(reader.line()).isEqualTo(message(seq, MIB));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aQuestionThroughADropIsAnsweredWhenTheBotComesBack(Library library) throws Exception {
+        String token = Files.readString(NETWORK.mailHosts().token()).strip();
+        String drop = leaveMailbox(library, "away", token);
+        try (Peer asker = start(library, ASKERS, "asker", token)) {
+            asker.line();
+            assertThat(asker.tell("send " + drop + " 3").line()).isEqualTo("stored");
+            asker.tell("ask " + drop + " 7").tell("ask " + drop + " " + MIB);
+            try (Peer _ = start(library, BOTS, "away", token).tell("serve")) {
+                assertThat(asker.lines(2)).containsExactly(answer(7), answer(MIB));
+                // The answer to the first message is nobody's request.
+                assertThat(asker.tell("read 1").line()).isEqualTo("message 0 " + Peer.describe("ABCDEFG", 3));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PYTHON", "NODE"})
+    void aHandlersErrorLeavesItsMessageAndThoseBehindItInTheMailbox(Library library) throws Exception {
+        String address;
+        try (Peer bot = start(library, BOTS, "unlucky", "file").tell("serve");
+                Peer sender = start(library, ASKERS, "-", "live")) {
+            address = bot.line();
+            sender.line();
+            assertThat(sender.tell("send " + address + " 13 4").lines(2)).containsOnly("held");
+            bot.awaitComplaint("unlucky");
+            assertThat(sender.tell("ask " + address + " 6").line()).isEqualTo(answer(6));
+        }
+        try (Peer reader = start(library, BOTS, "unlucky", "file").tell("read 2")) {
+            assertThat(reader.lines(3)).containsExactly(address, message(0, 13), message(1, 4));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PYTHON", "NODE"})
+    void bothEndsGoOnAfterTheirRoutersAreKilled(Library library) throws Exception {
+        try (Peer bot = start(library, BOTS, "lasting", "live").tell("serve");
+                Peer asker = start(library, ASKERS, "-", "live")) {
+            String address = bot.line();
+            asker.line();
+            assertThat(asker.tell("send " + address + " 1").line()).isEqualTo("acknowledged");
+            NETWORK.restart(BOTS);
+            assertThat(asker.tell("send " + address + " 1").line()) // By promise 1, no library may send it again.
+                    .isIn("acknowledged", "failed unknown peer_restarted");
+            assertThat(asker.tell("send " + address + " 2").line()).isEqualTo("acknowledged");
+            NETWORK.restart(ASKERS);
+            assertThat(asker.tell("ask " + address + " 9").line()).isEqualTo(answer(9));
+            asker.finish();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PYTHON", "NODE"})
+    void aMessageThatWasUnderWayWhenItsRouterDiedIsUnknown(Library library) throws Exception {
+        try (Client silent = NETWORK.connect(BOTS);
+                Peer sender = start(library, ASKERS, "-", "live")) {
+            sender.line();
+            sender.tell("send " + silent.open("silent-" + library) + " 1");
+            while (!(silent.next() instanceof Event.Message)) {}
+            NETWORK.restart(ASKERS);
+            assertThat(sender.line()).isEqualTo("failed unknown disconnected");
+        }
+    }
+
+    @Test
+    void theGuidesProgramsRunFromAGitUrl(@TempDir Path repository, @TempDir Path other) throws Exception {
+        Library.run(repository, "git", "init", "-q");
+        Library.run(repository, "git", "--work-tree=" + Library.HOME, "add", "package.json", "sdk/python", "sdk/node");
+        Library.run(repository, "git", "-c", "user.name=test", "-c", "user.email=", "commit", "-qm", "Add");
+        String url = "git+file://" + repository;
+        Library.install(other, url + "#subdirectory=sdk/python", url);
+        var blocks = Pattern.compile("```\\w+\n((?:#|//) (\\S+)\n.*?)```", Pattern.DOTALL)
+                .matcher(Files.readString(Library.HOME.resolve("docs/guides/python-and-node.md")));
+        while (blocks.find()) Files.writeString(other.resolve(blocks.group(2)), blocks.group(1));
+
+        askBot(Library.PYTHON.start(other.resolve("bot.py"), data(BOTS)), Library.NODE, other.resolve("ask.mjs"));
+        askBot(Library.NODE.start(other.resolve("bot.mjs"), data(8)), Library.PYTHON, other.resolve("ask.py"));
+    }
+
+    private static void askBot(Peer bot, Library library, Path program) throws Exception {
+        try (bot;
+                Peer asker = library.start(program, data(ASKERS), bot.line())) {
+            assertThat(asker.line()).isEqualTo("IS ANYONE THERE?");
+            asker.finish();
+        }
+    }
+
+    private static String leaveMailbox(Library library, String name, String keeping) throws Exception {
+        try (Peer owner = start(library, BOTS, name, keeping)) {
+            String address = owner.line();
+            owner.finish();
+            return address;
+        }
+    }
+
+    private static Peer start(Library library, int router, String name, String keeping) throws IOException {
+        return library.start(project, NETWORK.data(router), name.equals("-") ? name : name + "-" + library, keeping);
+    }
+
+    private static Library nextAfter(Library library) {
+        return Library.values()[(library.ordinal() + 1) % Library.values().length];
+    }
+
+    private static String data(int router) {
+        return NETWORK.data(router).toString();
+    }
+
+    private static String answer(int size) throws Exception {
+        return "answer " + Peer.describe("ABCDEFG", size);
+    }
+
+    private static String message(int seq, int size) throws Exception {
+        return "message " + seq + " " + Peer.describe("abcdefg", size);
+    }
+}

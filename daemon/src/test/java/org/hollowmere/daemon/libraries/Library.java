@@ -1,0 +1,68 @@
+package org.hollowmere.daemon.libraries;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.hollowmere.daemon.fixture.Run;
+
+/** A language's client of the application socket, and how a project outside the checkout installs and runs it. */
+enum Library {
+    PYTHON("peer.py"),
+    NODE("peer.mjs"),
+    JAVA("Peer.java");
+
+    static final Path HOME = Path.of(System.getProperty("hollowmere.home"));
+
+    private final String peer;
+
+    Library(String peer) {
+        this.peer = peer;
+    }
+
+    /** From an archive, as one would get it from a registry. */
+    static void installPackages(Path project) throws Exception {
+        run(project, "python3", "-m", "pip", "wheel", "--no-index", HOME.resolve("sdk/python"));
+        run(project, "npm", "pack", "--offline", HOME.resolve("sdk/node"));
+        install(project, "hollowmere-0.1.0-py3-none-any.whl", "./hollowmere-0.1.0.tgz");
+        for (Library each : values())
+            Files.copy(HOME.resolve("daemon/src/test/clients").resolve(each.peer), project.resolve(each.peer));
+    }
+
+    static void install(Path project, String forPip, String forNpm) throws Exception {
+        Files.writeString(project.resolve("package.json"), "{}");
+        run(project, "python3", "-m", "pip", "install", "--no-index", "--target=.", forPip);
+        run(project, "npm", "install", "--offline", "--no-audit", forNpm);
+    }
+
+    static void run(Path folder, Object... command) throws Exception {
+        try (Run run = Run.program(
+                Stream.concat(Stream.of("env", "--chdir=" + folder), Stream.of(command)).toArray())) {
+            run.finish().succeeded();
+        }
+    }
+
+    /** {@code keeping} is "live", "file" or a token. The name "-" is a throwaway. */
+    Peer start(Path project, Path data, String name, String keeping) throws IOException {
+        return start(project.resolve(peer), data.toString(), name, keeping);
+    }
+
+    Peer start(Path program, String... arguments) throws IOException {
+        List<String> runtime =
+                switch (this) {
+                    case PYTHON -> List.of("python3", "-u");
+                    case NODE -> List.of("node");
+                    case JAVA ->
+                        List.of(
+                                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                                "-XX:TieredStopAtLevel=1",
+                                "-XX:+UseSerialGC",
+                                "-cp",
+                                HOME + "/client/target/hollowmere-client.jar:" + HOME + "/daemon/target/lib/jackson-core.jar");
+                };
+        return new Peer(Stream.of(runtime, List.of(program.toString()), List.of(arguments))
+                .flatMap(List::stream)
+                .toList());
+    }
+}

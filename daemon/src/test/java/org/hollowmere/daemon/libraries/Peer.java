@@ -1,0 +1,76 @@
+package org.hollowmere.daemon.libraries;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.hollowmere.daemon.fixture.Run;
+
+/** A program that takes commands, one to a line, and prints what its library reports. */
+final class Peer implements AutoCloseable {
+    private final Path out = Files.createTempFile("peer", ".out");
+    private final Path err = Files.createTempFile("peer", ".err");
+    private final Process process;
+    private int linesRead;
+
+    Peer(List<String> command) throws IOException {
+        process = new ProcessBuilder(command)
+                .redirectOutput(out.toFile())
+                .redirectError(err.toFile())
+                .start();
+    }
+
+    /** How the programs print so many bytes of this text, repeated. */
+    static String describe(String text, int size) throws NoSuchAlgorithmException {
+        byte[] data = text.repeat(size / text.length() + 1).substring(0, size).getBytes(UTF_8);
+        return size + " " + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(data));
+    }
+
+    Peer tell(String command) throws IOException {
+        process.getOutputStream().write((command + "\n").getBytes(UTF_8));
+        process.getOutputStream().flush();
+        return this;
+    }
+
+    String line() throws Exception {
+        Run.await("a line", () -> !process.isAlive() || finishedLines().size() > linesRead);
+        assertThat(finishedLines()).as(Files.readString(err)).hasSizeGreaterThan(linesRead);
+        return finishedLines().get(linesRead++);
+    }
+
+    List<String> lines(int count) throws Exception {
+        var lines = new ArrayList<String>();
+        while (lines.size() < count) lines.add(line());
+        return lines;
+    }
+
+    void awaitComplaint(String text) throws Exception {
+        Run.await(text, () -> Files.readString(err).contains(text));
+    }
+
+    /** It must end by itself once it has no more commands. */
+    void finish() throws Exception {
+        process.getOutputStream().close();
+        assertThat(process.waitFor(Run.TIMEOUT)).isTrue();
+        assertThat(process.exitValue()).as(Files.readString(err)).isZero();
+    }
+
+    @Override
+    public void close() throws IOException {
+        process.destroyForcibly().onExit().join();
+        Files.delete(out);
+        Files.delete(err);
+    }
+
+    private List<String> finishedLines() throws IOException {
+        String text = Files.readString(out);
+        return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList();
+    }
+}

@@ -1,0 +1,23 @@
+/**
+ * First in, first out. An array's `shift` takes time in proportion to its length.
+ * @template T
+ */
+export class Queue {
+  /** @type {T[]} */ #front = [];
+  /** @type {T[]} */ #back = [];
+
+  /** @param {T} item */
+  add(item) {
+    this.#back.push(item);
+  }
+
+  peek() {
+    if (this.#front.length === 0) [this.#front, this.#back] = [this.#back.reverse(), this.#front];
+    return this.#front.at(-1);
+  }
+
+  take() {
+    this.peek();
+    return this.#front.pop();
+  }
+}

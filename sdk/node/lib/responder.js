@@ -1,0 +1,67 @@
+import { warn } from "./errors.js";
+
+/** @import { Inbox } from "./inbox.js" */
+/** @import { Message } from "./message.js" */
+
+/** @typedef {Uint8Array | string | null | undefined | void} Answer */
+/** @typedef {(message: Message) => Answer | Promise<Answer>} Handler */
+
+const MAX_IN_HAND = 256;
+
+/** Runs a handler for each message of one connection: those of one stream in turn, and streams side by side. */
+export class Responder {
+  /** @type {Map<string, Message[]>} */ #turns = new Map();
+  #inHand = 0;
+  #onRoom = () => {};
+  #handler;
+
+  /** @param {Handler} handler @param {Inbox} inbox */
+  constructor(handler, inbox) {
+    this.#handler = handler;
+    this.inbox = inbox;
+  }
+
+  /**
+   * Returns a promise if the next message must wait for room.
+   * @param {Message} message @returns {Promise<void> | undefined}
+   */
+  add(message) {
+    this.#inHand++;
+    const waiting = this.#turns.get(message.stream);
+    if (waiting) waiting.push(message);
+    else void this.#serve(message.stream, [message]);
+    return this.#inHand < MAX_IN_HAND ? undefined : new Promise((resolve) => (this.#onRoom = resolve));
+  }
+
+  /** @param {string} stream @param {Message[]} waiting */
+  async #serve(stream, waiting) {
+    this.#turns.set(stream, waiting);
+    for (let message; (message = waiting.shift()); ) {
+      try {
+        if (this.inbox.admits(message)) await this.#answer(message);
+      } catch (error) {
+        const cause = error instanceof Error ? error.stack : error;
+        warn(`A handler failed, so its message and the rest of that stream are not acknowledged: ${cause}`);
+        this.inbox.drop(message);
+      }
+      this.#inHand--;
+      this.#onRoom();
+    }
+    this.#turns.delete(stream);
+  }
+
+  /** @param {Message} message */
+  async #answer(message) {
+    const answer = await this.#handler(message);
+    if (answer !== undefined && answer !== null) {
+      const outcome = message.reply(answer).catch((error) => warn(`An answer failed: ${error.message}`));
+      if (message.deadline === Infinity) await outcome; // A crash must leave the question in its mailbox.
+    }
+    acknowledge(message);
+  }
+}
+
+/** @param {Message} message */
+export function acknowledge(message) {
+  message.ack().catch((error) => error.code === "disconnected" || warn(`An ack failed: ${error.message}`));
+}

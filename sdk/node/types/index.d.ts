@@ -1,0 +1,4 @@
+export { Message } from "./message.js";
+export type Receipt = import("./outbox.js").Receipt;
+export { Destination, open } from "./destination.js";
+export { Failed, HollowmereError } from "./errors.js";
