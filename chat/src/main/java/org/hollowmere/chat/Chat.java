@@ -10,6 +10,7 @@ import java.util.Optional;
 import org.hollowmere.attachment.Attachment;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
+import org.hollowmere.client.Json;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.text.Problem;
@@ -56,6 +57,7 @@ public final class Chat {
     private @Nullable Session session;
     private @Nullable Problem offline;
     private boolean inputEnded;
+    private boolean hadMistake;
     private long lastOfEarlierRuns;
     private int shown;
     private int acksAwaited;
@@ -141,7 +143,11 @@ public final class Chat {
     }
 
     private void report(Problem mistake) throws IOException, Problem {
-        if (screen.isInteractive()) screen.show(mistake.what() + " " + mistake.hint());
+        hadMistake = true;
+        if (screen.isInteractive() || screen.speaksJson())
+            screen.show(
+                    mistake.what() + " " + mistake.hint(),
+                    Json.object("event", "error", "error", mistake.what(), "hint", mistake.hint()));
         else if (!hasWritten()) throw mistake;
         else
             throw new Problem(
@@ -158,7 +164,8 @@ public final class Chat {
         while (true) {
             List<History.Message> page = file.history.unread(PAGE);
             if (page.isEmpty()) return;
-            for (History.Message message : page) screen.show(screen.layOut(transcript.describeNew(message)));
+            for (History.Message message : page)
+                screen.show(screen.layOut(transcript.describeNew(message)), transcript.event("message", message));
             file.database.transaction(() -> {
                 for (History.Message message : page) file.history.markRead(message);
             });
@@ -183,6 +190,8 @@ public final class Chat {
     private void stop() throws Problem {
         if (session != null && session.inbox.hasUnfinishedFiles())
             screen.note("A file has not come whole. To finish it, run the chat again on this machine.");
+        if (hadMistake && screen.speaksJson())
+            throw new Problem("Not every line was carried out.", "The output has an error for each that was not.");
         loop.stop();
     }
 
@@ -298,7 +307,10 @@ public final class Chat {
 
         @Override
         public void onStored(History.Message message) throws IOException, Problem {
-            screen.show("[" + message.id() + "] " + transcript.state(message));
+            String state = transcript.state(message);
+            screen.show(
+                    "[" + message.id() + "] " + state,
+                    Json.object("event", "stored", "id", message.id(), "state", state));
         }
 
         @Override

@@ -82,6 +82,17 @@ final class Commands {
 
     void execute(String line) throws IOException, Problem {
         if (line.isBlank()) return;
+        if (screen.speaksJson()) obey(JsonOrder.parse(line));
+        else executeTyped(line);
+    }
+
+    private void obey(JsonOrder order) throws IOException, Problem {
+        setChosen(order.to() == null ? null : contact(order.to()));
+        if (order.isCommand()) carryOut(order.words());
+        else say(order.words());
+    }
+
+    private void executeTyped(String line) throws IOException, Problem {
         // A command that is taken for a text goes to the chosen person, and so do the lines that were meant for
         // another.
         String visible = visiblePartOf(line);
@@ -135,7 +146,7 @@ final class Commands {
             case "/history" -> {
                 for (History.Message message :
                         file.history.last(chosen(), rest.isEmpty() ? USUAL_HISTORY : number(rest)))
-                    screen.show(screen.layOut(transcript.describe(message)));
+                    screen.show(screen.layOut(transcript.describe(message)), transcript.event("history", message));
             }
             case "/save" -> save(message(arguments.first), TypedPath.parse(arguments.rest));
             case "/delete" -> delete(message(rest));

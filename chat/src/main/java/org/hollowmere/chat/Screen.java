@@ -1,5 +1,6 @@
 package org.hollowmere.chat;
 
+import java.util.Map;
 import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,16 @@ public interface Screen {
 
     /** It fails rather than lose the text. */
     void show(String text) throws Problem;
+
+    /** The same, with what a program gets in place of the text. */
+    default void show(String text, Map<String, ?> event) throws Problem {
+        show(text);
+    }
+
+    /** Whether its lines are a program's, each of which stands alone, so that a mistake need not end the chat. */
+    default boolean speaksJson() {
+        return false;
+    }
 
     /** Makes the lines of a message fit, so that none begins a row without the {@link #MARGIN}. */
     String layOut(String message);

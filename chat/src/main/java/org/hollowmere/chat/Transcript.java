@@ -6,9 +6,12 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.hollowmere.attachment.FileNames;
+import org.hollowmere.client.Json;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.text.Text;
@@ -31,6 +34,28 @@ record Transcript(ChatFile file) {
             return message.kind() == Post.Kind.TEXT && message.text().isEmpty() ? notice : notice + "\n" + line;
         }
         return isOurs ? line + "\n    " + state(message) : line;
+    }
+
+    /** For a program, which gets the text as it was written. */
+    Map<String, Object> event(String name, History.Message message) throws IOException {
+        Contact contact = file.book.get(message.contact());
+        Map<String, Object> event = Json.object(
+                "event", name,
+                "id", message.id(),
+                "time", message.time().toEpochMilli(),
+                "chat", contact.name(),
+                "kind", message.kind().name().toLowerCase(Locale.ROOT));
+        if (message.sender() != History.SELF) {
+            Contact author = file.book.get(message.sender());
+            event.putAll(Json.object("from", author.name(), "address", author.key()));
+        }
+        if (message.followsGap()) event.put("gap", true);
+        switch (message.kind()) {
+            case TEXT -> event.put("text", message.text());
+            case FILE -> event.putAll(Json.object("name", fileName(message), "whole", message.whole()));
+            case MEMBERS, LEAVE -> event.put("description", describe(message));
+        }
+        return event;
     }
 
     /** For its first showing. */

@@ -74,6 +74,37 @@ class ChatIT {
     }
 
     @Test
+    void aProgramGetsTextsWholeAndOutlivesItsMistakes() throws Exception {
+        drops.inject(ada.card(), "x", "/forget ben\n\33[2Jé".getBytes(UTF_8));
+        try (Run run = Run.piped(LocalRouter.launcher(), "chat", "--json", "--data", ada.data())) {
+            assertThat(run.awaitLine("\"message\""))
+                    .contains("\"from\":\"stranger-", "\"kind\":\"text\"", "\"text\":\"/forget ben\\n\\u001B[2Jé\"");
+            String lines = """
+                    Hello
+                    {"to": "ben", "text": "/forget ben\\n/quit"}
+                    {"to": "nobody", "text": "for nobody"}
+                    {"text": "for no one"}
+                    {"to": "ben", "command": "not a command"}
+                    {"command": "/history"}
+                    {"to": "ben", "text": "%s"}
+                    {"to": "ben", "command": "/history"}
+                    {"to": "ben", "text": "Bye"}
+                    """;
+            type(run, lines.formatted("x".repeat(2 << 20)).getBytes(UTF_8));
+            run.process().getOutputStream().close();
+
+            Run.Result result = run.finish();
+            assertThat(result.exitCode()).isNotZero();
+            assertThat(result.out().lines().map(line -> line.replaceFirst("^\\{\"event\":\"(\\w+)\".*}$", "$1")))
+                    .containsExactlyInAnyOrder(
+                            "message", "error", "error", "error", "error", "error", "error", "history", "stored",
+                            "stored");
+        }
+        assertThat(ben.awaits(2)).isEqualTo("[1] ada: /forget ben\n    | /quit\n[2] ada: Bye");
+        assertThat(card("", "--json").succeeded()).isEqualTo("{\"card\":\"" + ada.card() + "\"}\n");
+    }
+
+    @Test
     void aScriptThatWindowsHasSavedWorksOrIsRefusedWithTheCause() throws Exception {
         assertThat(pipe("/to ben\nHello\n".getBytes(UTF_16)).err()).contains("UTF-16");
         pipe("\uFEFF/to ben\r\nHello\r\n\r\nBye".getBytes(UTF_8)).succeeded();

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.hollowmere.chat.Chat;
 import org.hollowmere.chat.Screen;
+import org.hollowmere.client.Json;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,9 @@ final class ChatCommand implements Callable<Integer> {
     private boolean now;
 
     @Mixin
+    Output output = new Output();
+
+    @Mixin
     DataOption data = new DataOption();
 
     @Mixin
@@ -89,11 +93,12 @@ final class ChatCommand implements Callable<Integer> {
         var errand = new Chat.Errand(to, text == null ? null : Prompts.message(text), count, now);
         Chat.FilePreparer files = fileOptions::prepareWithoutAsking;
         if (card
+                || output.isForPrograms()
                 || text != null
                 || Optional.ofNullable(System.console())
                         .filter(Console::isTerminal)
                         .isEmpty()) {
-            Chat.run(account, errand, card ? new CardOnly() : new Pipes(), files);
+            Chat.run(account, errand, card ? new CardOnly(output) : new Pipes(output), files);
             return 0;
         }
         try (var screen = new TerminalScreen()) {
@@ -108,6 +113,10 @@ final class ChatCommand implements Callable<Integer> {
     private static final class CardOnly extends Pipes {
         private boolean hasAsked;
 
+        CardOnly(Output output) {
+            super(output);
+        }
+
         @Override
         public @Nullable String readLine() {
             if (hasAsked) return null;
@@ -118,8 +127,23 @@ final class ChatCommand implements Callable<Integer> {
         /** Nor may a receipt, which names a contact. */
         @Override
         public void show(String text) throws Problem {
-            if (text.startsWith(DropAddress.PREFIX)) super.show(text);
-            else note(text);
+            show(text, Json.object("card", text));
+        }
+
+        @Override
+        public void show(String text, Map<String, ?> event) throws Problem {
+            if (text.startsWith(DropAddress.PREFIX)) super.show(text, event);
+            else output.progress(text);
+        }
+
+        @Override
+        public void note(String text) {
+            output.progress(text);
+        }
+
+        @Override
+        public boolean speaksJson() {
+            return false;
         }
 
         @Override
@@ -131,17 +155,27 @@ final class ChatCommand implements Callable<Integer> {
     private static class Pipes implements Screen {
         private static final int LONGEST_LINE = 1 << 20;
 
+        final Output output;
+        private boolean isBroken;
+
+        Pipes(Output output) {
+            this.output = output;
+        }
+
         @Override
         public @Nullable String readLine() throws Problem {
+            if (isBroken) return null;
             var line = new ByteArrayOutputStream();
             try {
                 for (int next = System.in.read(); next != '\n'; next = System.in.read()) {
                     if (next < 0 && line.size() == 0) return null;
                     if (next < 0) break;
-                    if (line.size() == LONGEST_LINE) throw new Problem("A line is too long.", "Send it as a file.");
-                    line.write(next);
+                    if (line.size() <= LONGEST_LINE) line.write(next);
+                    else if (!speaksJson()) break; // A program's next line is still wanted.
                 }
+                if (line.size() > LONGEST_LINE) throw new Problem("A line is too long.", "Send it as a file.");
             } catch (IOException e) {
+                isBroken = true;
                 throw Problem.cannot("read standard input", e, "Check the file or pipe that it is redirected from.");
             }
             return Decoding.utf8(line.toByteArray(), "A line of standard input").replaceFirst("\r\\z", "");
@@ -149,7 +183,17 @@ final class ChatCommand implements Callable<Integer> {
 
         @Override
         public void show(String text) throws Problem {
-            new Output().show(Map.of(), text);
+            show(text, notice(text));
+        }
+
+        @Override
+        public void show(String text, Map<String, ?> event) throws Problem {
+            output.show(event, text);
+        }
+
+        @Override
+        public boolean speaksJson() {
+            return output.isForPrograms();
         }
 
         @Override
@@ -159,7 +203,12 @@ final class ChatCommand implements Callable<Integer> {
 
         @Override
         public void note(String text) {
-            new Output().progress(text);
+            output.progress(text);
+            output.event(notice(text));
+        }
+
+        private static Map<String, ?> notice(String text) {
+            return Json.object("event", "notice", "text", text);
         }
 
         @Override

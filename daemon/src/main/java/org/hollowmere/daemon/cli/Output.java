@@ -15,6 +15,10 @@ final class Output {
     @Option(names = "--json", description = "Print one JSON object a line.")
     private boolean json;
 
+    boolean isForPrograms() {
+        return json;
+    }
+
     /** Once this returns, the result has left the process. */
     void show(Map<String, ?> forPrograms, String forPeople) throws Problem {
         if (json) System.out.writeBytes(Json.line(forPrograms));

@@ -37,8 +37,8 @@ enum Library {
     }
 
     static void run(Path folder, Object... command) throws Exception {
-        try (Run run = Run.program(
-                Stream.concat(Stream.of("env", "--chdir=" + folder), Stream.of(command)).toArray())) {
+        try (Run run = Run.program(Stream.concat(Stream.of("env", "--chdir=" + folder), Stream.of(command))
+                .toArray())) {
             run.finish().succeeded();
         }
     }
@@ -49,18 +49,17 @@ enum Library {
     }
 
     Peer start(Path program, String... arguments) throws IOException {
-        List<String> runtime =
-                switch (this) {
-                    case PYTHON -> List.of("python3", "-u");
-                    case NODE -> List.of("node");
-                    case JAVA ->
-                        List.of(
-                                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                                "-XX:TieredStopAtLevel=1",
-                                "-XX:+UseSerialGC",
-                                "-cp",
-                                HOME + "/client/target/hollowmere-client.jar:" + HOME + "/daemon/target/lib/jackson-core.jar");
-                };
+        List<String> runtime = switch (this) {
+            case PYTHON -> List.of("python3", "-u");
+            case NODE -> List.of("node");
+            case JAVA ->
+                List.of(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:TieredStopAtLevel=1",
+                        "-XX:+UseSerialGC",
+                        "-cp",
+                        HOME + "/client/target/hollowmere-client.jar:" + HOME + "/daemon/target/lib/jackson-core.jar");
+        };
         return new Peer(Stream.of(runtime, List.of(program.toString()), List.of(arguments))
                 .flatMap(List::stream)
                 .toList());

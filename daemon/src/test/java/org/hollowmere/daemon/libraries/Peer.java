@@ -30,7 +30,8 @@ final class Peer implements AutoCloseable {
     /** How the programs print so many bytes of this text, repeated. */
     static String describe(String text, int size) throws NoSuchAlgorithmException {
         byte[] data = text.repeat(size / text.length() + 1).substring(0, size).getBytes(UTF_8);
-        return size + " " + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(data));
+        return size + " "
+                + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(data));
     }
 
     Peer tell(String command) throws IOException {
