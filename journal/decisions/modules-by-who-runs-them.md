@@ -14,4 +14,8 @@
 Four of mail's tests need a whole daemon and mail's package-private classes. Making those classes public lost. The tests stay in `daemon`, in mail's Java package, and `./check` now chooses tests by their module and not by their package.
 
 **Not done.** Clients and hosts still share a module in `store`, `mail` and `newsroom`. `mail.facts` uses no SQLite, threads or files, and [the page's build](work-beside-the-tree.md) refuses code that reaches them, so neither needed that split yet.
-There are still two assemblies of a router, two ways to administer a group of hosts, and three runners for the searches.
+
+**Host groups.** The review hoped to save 400 lines with one `hosts` command. But signing, ranking and cancelling seatings were already in `Seats`. Only the rule on which replacement must wait, and the three options, were written twice, and they are now written once.
+The rest differs for a reason: a newsroom's folder stays offline and is published later, and a mail group's asks its hosts.
+
+**The store's invariants** are now asserted: versions only rise, changes are inside one transaction under the lock, and a host serves only after two rounds from all the others. The searches' batches passed with them unchanged.

@@ -71,7 +71,7 @@ export class Inbox {
     }
     if (this.#isDropped(message)) return;
     const until = this.#isMailbox ? Infinity : now + STREAM_ENDS_MILLIS;
-    this.#dropped.set(message.stream, { from: message.seq, until });
+    this.#dropped.set(message.streamId, { from: message.seq, until });
   }
 
   /**
@@ -89,7 +89,7 @@ export class Inbox {
   ack(message) {
     return this.#isDropped(message)
       ? Promise.reject(new HollowmereError("timeout", "A message of that stream came too late."))
-      : this.connection.call({ op: "ack", stream: message.stream, seq: message.seq });
+      : this.connection.call({ op: "ack", stream: message.streamId, seq: message.seq });
   }
 
   /** @param {Message} message @param {Uint8Array | string} data @returns {Promise<Receipt>} */
@@ -111,6 +111,6 @@ export class Inbox {
 
   /** @param {Message} message */
   #isDropped(message) {
-    return message.seq >= (this.#dropped.get(message.stream)?.from ?? Infinity);
+    return message.seq >= (this.#dropped.get(message.streamId)?.from ?? Infinity);
   }
 }

@@ -11,6 +11,8 @@ export class Message {
     /** @type {Uint8Array} */ this.data = Buffer.from(event.data, "base64");
     /** @type {string} */ this.sender = event.from;
     /** @type {string} */ this.stream = event.stream;
+    /** @type {string} With `seq`, a stored message's lasting name. */
+    this.streamId = event.stream_id ?? event.stream;
     /** @type {number} */ this.seq = event.seq;
     /** @type {number} When to acknowledge it by, in Unix milliseconds. A mailbox's messages have for ever. */
     this.deadline = event.deadline ?? Infinity;

@@ -27,9 +27,9 @@ export class Responder {
    */
   add(message) {
     this.#inHand++;
-    const waiting = this.#turns.get(message.stream);
+    const waiting = this.#turns.get(message.streamId);
     if (waiting) waiting.push(message);
-    else void this.#serve(message.stream, [message]);
+    else void this.#serve(message.streamId, [message]);
     return this.#inHand < MAX_IN_HAND ? undefined : new Promise((resolve) => (this.#onRoom = resolve));
   }
 

@@ -7,6 +7,8 @@ export class Message {
     /** @type {Uint8Array} */ data: Uint8Array;
     /** @type {string} */ sender: string;
     /** @type {string} */ stream: string;
+    /** @type {string} With `seq`, a stored message's lasting name. */
+    streamId: string;
     /** @type {number} */ seq: number;
     /** @type {number} When to acknowledge it by, in Unix milliseconds. A mailbox's messages have for ever. */
     deadline: number;

@@ -62,7 +62,8 @@ class Inbox:
         while self._dropped and next(iter(self._dropped.values()))[1] < now:
             self._dropped.popitem(last=False)
         if not self._is_dropped(message):
-            self._dropped[message.stream] = (message.seq, math.inf if self._is_mailbox else now + STREAM_ENDS_SECONDS)
+            until = math.inf if self._is_mailbox else now + STREAM_ENDS_SECONDS
+            self._dropped[message.stream_id] = (message.seq, until)
 
     def give_credit(self, awaits_answer: bool) -> None:
         """An answer may be behind mail that nobody takes, so a mailbox is read further ahead for it."""
@@ -74,7 +75,7 @@ class Inbox:
 
     def ack(self, message: Message) -> asyncio.Future[Line]:
         if not self._is_dropped(message):
-            return self.connection.call({"op": "ack", "stream": message.stream, "seq": message.seq})
+            return self.connection.call({"op": "ack", "stream": message.stream_id, "seq": message.seq})
         refused: asyncio.Future[Line] = self.connection.loop.create_future()
         refused.set_exception(HollowmereError("timeout", "A message of that stream came too late."))
         return refused
@@ -83,7 +84,7 @@ class Inbox:
         """For a message that nobody waits on. One ack then covers all of its stream from this turn of the loop."""
         if not self._unacked:
             self.connection.loop.call_soon(self.write_acks)
-        self._unacked[message.stream] = message.seq
+        self._unacked[message.stream_id] = message.seq
 
     def write_acks(self) -> None:
         for stream, seq in self._unacked.items():
@@ -103,7 +104,7 @@ class Inbox:
         return self._outbox.send({"op": "send", "stream": message.stream}, data)
 
     def _is_dropped(self, message: Message) -> bool:
-        return message.stream in self._dropped and message.seq >= self._dropped[message.stream][0]
+        return message.stream_id in self._dropped and message.seq >= self._dropped[message.stream_id][0]
 
 
 def report_ack(reply: Line) -> None:

@@ -13,11 +13,12 @@ if TYPE_CHECKING:
 class Message:
     """A message that has arrived. docs/application-socket.md explains its fields."""
 
-    __slots__ = ("data", "stream", "seq", "_event", "_inbox")
+    __slots__ = ("data", "stream", "stream_id", "seq", "_event", "_inbox")
 
     def __init__(self, event: Line, inbox: "Inbox") -> None:
         self.data = a2b_base64(event.pop("data"))
         self.stream: str = event["stream"]
+        self.stream_id: str = event.get("stream_id", self.stream)  # With `seq`, a stored message's lasting name.
         self.seq: int = event["seq"]
         self._event = event
         self._inbox = inbox

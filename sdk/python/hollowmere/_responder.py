@@ -26,7 +26,7 @@ class Responder:
         try:
             async for message in messages:
                 await self._room.acquire()
-                stream = (message._inbox, message.stream)
+                stream = (message._inbox, message.stream_id)
                 if stream not in self._turns:
                     self._turns[stream] = deque()
                     task = asyncio.create_task(self._serve(stream))

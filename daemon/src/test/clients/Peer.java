@@ -41,7 +41,7 @@ private void obey(List<String> words) throws IOException {
         case "read" -> {
             for (int i = 0; i < Integer.parseInt(words.get(1)); i++) {
                 Event.Message message = nextMessage();
-                Client.await(me.ack(message.stream(), message.seq()));
+                Client.await(me.ack(message));
                 IO.println("message " + message.seq() + " " + describe(message.data()));
             }
         }
@@ -50,7 +50,7 @@ private void obey(List<String> words) throws IOException {
                 Event.Message message = nextMessage();
                 String text = new String(message.data(), StandardCharsets.UTF_8).toUpperCase(Locale.ROOT);
                 Client.await(me.answer(message.stream(), text.getBytes(StandardCharsets.UTF_8)));
-                me.ack(message.stream(), message.seq());
+                me.ack(message);
             }
         }
     }
@@ -79,7 +79,7 @@ private void ask(String to, byte[] data) throws IOException {
     String label = UUID.randomUUID().toString();
     Client.await(me.send(label, to, data));
     var answer = (Event.Message) next(it -> it instanceof Event.Message each && label.equals(me.answers(each)));
-    Client.await(me.ack(answer.stream(), answer.seq()));
+    Client.await(me.ack(answer));
     IO.println("answer " + describe(answer.data()));
 }
 

@@ -46,7 +46,7 @@ class ScriptedRouterIT {
                 write(router, message("late", 0, -1) + message("late", 1, 600_000) + message("timely", 7, 600_000));
 
                 String ack = requests.readLine();
-                assertThat(ack).contains("\"op\":\"ack\"", "\"stream\":\"timely\"", "\"seq\":7");
+                assertThat(ack).contains("\"op\":\"ack\"", "\"stream\":\"id of timely\"", "\"seq\":7");
                 write(router, reply(ack, "\"new\":1"));
                 assertThat(reader.lines(2)).containsExactly("me", "message 7 " + Peer.describe("abc", 3));
                 reader.finish();
@@ -69,8 +69,9 @@ class ScriptedRouterIT {
     }
 
     private static String message(String stream, int seq, long millisLeft) {
-        return "{\"stream\":\"" + stream + "\",\"from\":\"them\",\"seq\":" + seq + ",\"deadline\":"
-                + (System.currentTimeMillis() + millisLeft) + ",\"data\":\"YWJj\",\"event\":\"message\"}\n";
+        return "{\"stream\":\"" + stream + "\",\"stream_id\":\"id of " + stream + "\",\"from\":\"them\",\"seq\":" + seq
+                + ",\"deadline\":" + (System.currentTimeMillis() + millisLeft)
+                + ",\"data\":\"YWJj\",\"event\":\"message\"}\n";
     }
 
     /** A byte at a time, so that lines and characters come in pieces. */
