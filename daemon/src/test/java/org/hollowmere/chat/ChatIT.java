@@ -89,8 +89,8 @@ class ChatIT {
                     {"to": "ben", "text": "%s"}
                     {"to": "ben", "command": "/history"}
                     {"to": "ben", "text": "Bye"}
-                    """;
-            type(run, lines.formatted("x".repeat(2 << 20)).getBytes(UTF_8));
+                    """.formatted("x".repeat(2 << 20));
+            type(run, lines.getBytes(UTF_8));
             run.process().getOutputStream().close();
 
             Run.Result result = run.finish();
