@@ -1,7 +1,7 @@
 # In an outage, a router with two usable guards often puts every tunnel on one
 
     Findings: K58
-    Status: open
+    Status: no fix is possible
     Test: GuardSetTest.theLastTwoUsableGuardsShareTheTunnelsThoughOneHasFailedMore (expected to fail)
     Found by: a model tracing slow messages in a simulated outage, before bac96f4a
 
@@ -19,7 +19,6 @@
 
 So it was not kept. A router cannot tell that guard from an unlucky one. Whatever rule retries a failing guard until it has a tunnel gives a hostile one a tunnel of its choice. Drawing a third guard in its place lets an attacker force draws.
 
-**Also open: a floodfill whose line has narrowed drops forwarded lookups without a word.** It sheds them because a reply would queue for over a second, and a "busy" would wait in the same queue.
-By then the client has asked another. That is from reading; it was not built, and has no test.
+**A second model, reading it at 15300e78, agrees.** To use the failing guard again is just what a hostile one wants, and time is the lesser loss.
 
-**A second model, reading it at 15300e78, agrees about the guards.** To use the failing guard again is just what a hostile one wants, and time is the lesser loss. The floodfill's half is not settled: a short "busy" could go ahead of the queued replies, within a small budget. That is left to try.
+This entry also had [a floodfill's silence](forwarded-lookups-are-dropped.md), which is mended.

@@ -31,6 +31,8 @@ public final class NetDbFrame {
      * One replica's answer to {@link #ATTEST}, or all the answers that a replica has collected, sent to a cache node.
      */
     public static final int DENIALS = 22;
+    /** Tells a cache node that this replica will not answer a {@link #FETCH}. */
+    public static final int DECLINED = 23;
     /** Asks the receiver to make a {@link #SIGNED_CALL} to another router, and to pass the answer back. */
     public static final int FORWARD = 24;
     /** A call on behalf of another router, whose answer must be signed. */
@@ -48,7 +50,7 @@ public final class NetDbFrame {
     public static FrameKind kindOf(int type) {
         return switch (type) {
             case POST -> FrameKind.DATAGRAM;
-            case FETCH, PUSH, QUIET, WATCH, ATTEST, DENIALS -> FrameKind.LOOKUP;
+            case FETCH, PUSH, QUIET, WATCH, ATTEST, DENIALS, DECLINED -> FrameKind.LOOKUP;
             default -> FrameKind.DIRECTORY;
         };
     }
