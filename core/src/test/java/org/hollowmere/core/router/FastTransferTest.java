@@ -1,7 +1,9 @@
 package org.hollowmere.core.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.hollowmere.core.stream.Message;
@@ -11,6 +13,8 @@ import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.cell.TunnelLifetime;
 import org.hollowmere.core.tunnel.client.OwnedTunnel;
 import org.hollowmere.core.tunnel.client.Tunnel;
+import org.hollowmere.core.wire.Endpoint;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,15 +25,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FastTransferTest {
     private static final int PIECE = 1 << 20;
 
-    private final VirtualNetwork network = new VirtualNetwork(4, 20);
-    private final App sender;
+    private VirtualNetwork network;
+    private Machine to;
+    private App sender;
     private App receiver;
     private Stream stream;
     private int sent;
 
-    FastTransferTest() throws Refused {
+    @BeforeEach
+    void begin() throws Refused {
+        begin(0);
+    }
+
+    private void begin(int draw) throws Refused {
+        network = new VirtualNetwork(4, 20);
+        network.random.nextBytes(new byte[draw * Long.BYTES]);
+        sent = 0;
         Machine from = network.join(network.bootstrap());
-        Machine to = network.join(network.bootstrap());
+        to = network.join(network.bootstrap());
         from.becomeHiddenServer();
         for (List<Machine> machines : List.of(network.floodfills, network.relays, List.of(from, to)))
             machines.forEach(machine -> network.uplinkDelays.put(machine.endpoint, 25));
@@ -39,16 +52,31 @@ class FastTransferTest {
         stream = sender.connect(receiver);
     }
 
-    /** A window of 3 MiB, and tunnels that grew in two steps, took over twice as long. */
+    /**
+     * A window of 3 MiB, and tunnels that grew in two steps, took over twice as long. A guard that the ends happen to
+     * share must carry the transfer twice on one line, so such a network is drawn again.
+     */
     @Test
     void itSoonFillsTheLineAndDrawsFewPaths() throws Refused {
-        int paths = sender.paths.size() + receiver.paths.size();
+        for (int draw = 1; draw <= 10; draw++) {
+            sender.paths.clear();
+            receiver.paths.clear();
+            long first = millisUntilReceived(16);
+            if (Collections.disjoint(guardsOf(sender), guardsOf(receiver))) {
+                assertThat(first).isLessThan(6_500);
+                assertThat(millisUntilReceived(32))
+                        .as("16 MiB more, which take the line 1.9 s")
+                        .isLessThan(2_500);
+                assertThat(sender.paths.size() + receiver.paths.size()).isLessThanOrEqualTo(8);
+                return;
+            }
+            begin(draw);
+        }
+        fail("the ends shared a guard in every network");
+    }
 
-        assertThat(millisUntilReceived(16)).isLessThan(6_500);
-        assertThat(millisUntilReceived(32))
-                .as("16 MiB more, which take the line 1.9 s")
-                .isLessThan(2_500);
-        assertThat(sender.paths.size() + receiver.paths.size() - paths).isLessThanOrEqualTo(8);
+    private static List<Endpoint> guardsOf(App end) {
+        return end.paths.stream().map(path -> path.getFirst().endpoint()).toList();
     }
 
     /** Anyone with a newsroom's invitation could see its hosts' leases turn wide, and so when a tip with files came. */
@@ -113,11 +141,15 @@ class FastTransferTest {
     @CsvSource({"false, 0", "false, 2", "true, 1", "true, 2"})
     void itSurvivesTheDeathOfARelayOnItsPath(boolean inbound, int hop) throws Refused {
         var _ = millisUntilReceived(8);
-        Tunnel tunnel = inbound
-                ? receiver.tunnels().inbound().getFirst()
-                : sender.callingTunnels().outbound().getFirst();
+        List<? extends Tunnel> tunnels =
+                inbound ? receiver.tunnels().inbound() : sender.callingTunnels().outbound();
 
-        network.cutOff.add(((OwnedTunnel) tunnel).circuit.hops.get(hop).endpoint());
+        // The receiver's own router is a relay too.
+        network.cutOff.add(tunnels.stream()
+                .map(tunnel -> ((OwnedTunnel) tunnel).circuit.hops.get(hop).endpoint())
+                .filter(relay -> !relay.equals(to.endpoint))
+                .findFirst()
+                .orElseThrow());
 
         assertThat(millisUntilReceived(24)).isLessThan(15_000);
         assertThat(sender.failures).isEmpty();
