@@ -1,12 +1,25 @@
-# Three cards leave a source no safe way more often than they did
+# A source whose cards may all be far ends has no safe way
 
     Findings: K80
     Status: open
     Test: SourceAddressTest.norOneOfThreeOtherCards (expected to fail)
     Found by: a model reading the changed tests, at 0bc6f9fe
 
-**How it shows.** A source with the three cards that this test had at 179b17f6 finds no safe route, and makes no lookup. In 48456881 the test was given other cards. Nothing leaks, and the source is told.
+**How it shows.** A source with the three cards that this test had at 179b17f6 finds no safe route, and makes no lookup. In 48456881 the test was given other cards. Nothing leaks, and the source is told to get a longer list.
 
-**Cause.** That commit gave far ends a third of the positions, where they had a quarter. Three random cards are all far ends one time in 27, where it was 64, and a source [calls nobody while a far end may have seen it start](card-cannot-be-spared.md).
+**Cause.** All three are far ends, and a source [calls nobody while a far end may have seen it start](card-cannot-be-spared.md).
 
-**Not tried.** Going back to a quarter fills the far ends before the other relays. A longer list of cards avoids it: the test's eight pass.
+**Mostly cured.** One low card [is now enough](mail-hosts-finds-no-safe-way.md#a-short-list-made-it-dial-a-far-end), where it took two. Three random cards have none one time in 27 in a large network, where it was 7 in 27. Among 9 or 14 relays it was 4 and 7 of 100, where it had been 39 and 49.
+
+## Why the rest cannot be cured
+
+This is for a second reader to check.
+
+1. A source that has only its list sends its first packet to a card. That card sees its address, and the time.
+2. Every card may be the endpoint of one of the host's outbound tunnels. The host chooses those, and changes them every ten minutes.
+3. The host must answer within 60 s, for promise 1. Its endpoint then sees it send to a new lease. So one relay has seen the start and the call.
+4. To prevent that, the host must avoid that card, or the source must wait. The host can avoid it only if it is told, and a list of cards can name a source to the newsroom.
+
+So the source must wait until the card's sight is old. One that stays open lets go of the card, and calls after ten minutes and the life of its link. A desk keeps its guards, and dials no card again. `tip send` and `mail-hosts status` give up at once, and say so.
+
+**A way out that is no design of the router's.** Whoever writes a list can see that it has a low card, and one with twelve subnets nearly always has.
