@@ -73,6 +73,9 @@ final class BackupDepositor {
     /** Whether the router has had guards, or been a relay. It stays true when all guards have just died. */
     private boolean established;
 
+    /** Whether an unlisted router knew the relays at the last review, and had no guards. */
+    private boolean couldTakeFirst;
+
     /** The last review just after which our own line was seen to work both ways. */
     private long connectedAt = Long.MIN_VALUE;
 
@@ -94,8 +97,7 @@ final class BackupDepositor {
         if (!list.signer().equals(from) || list.signedAt() > latestDate() || !lists.add(list)) return;
         fetchAt = env.now() + RENEW_MILLIS;
         if (!first) return;
-        if (!established)
-            addExtraHolders(FIRST_HOLDERS, source.isUnlisted() ? source.unlikelyFarEnds(list.peers()) : list.peers());
+        if (!established && !source.isUnlisted()) addExtraHolders(FIRST_HOLDERS, list.peers());
         deposit();
     }
 
@@ -121,6 +123,11 @@ final class BackupDepositor {
         // A small network has so few relays that one can be the only survivor, so its list is kept current.
         if (env.now() >= fetchAt || lists.isEmpty() || source.isNetworkSmall()) fetch();
         established |= source.isRelay() || !source.guardLinks().isEmpty();
+        // It must know the roles. With a destination it has guards by the next review, and shows itself to no others.
+        boolean mayTakeFirst = !established && source.isUnlisted() && source.canDrawHops();
+        boolean wantsFirst = mayTakeFirst && couldTakeFirst;
+        couldTakeFirst = mayTakeFirst;
+        if (wantsFirst) source.placeRoles();
         boolean wantsExtra = !established || (source.isNetworkSmall() && holdersWanted() > 0);
         for (Link extra : List.copyOf(extraHolders.keySet())) {
             Holder holder = requireNonNull(extraHolders.get(extra));
@@ -138,6 +145,8 @@ final class BackupDepositor {
                 formerHolders.stream().filter(this::mayHold).forEach(this::addExtraHolder);
                 formerHolders.clear();
                 addExtraHolders(holdersWanted(), source.relays());
+            } else if (wantsFirst && formerHolders.isEmpty()) {
+                addExtraHolders(FIRST_HOLDERS, source.relays());
             }
             deposit();
         }
@@ -208,9 +217,9 @@ final class BackupDepositor {
         return Math.clamp(Math.ceilDiv(2 * relays.size(), 3) - listedBootstrapPeers, 0, HOLDERS_IF_SMALL);
     }
 
-    /** A far end that was also a holder would see a tunnel and this router's link fall silent together. */
+    /** A far end or a replica that was also a holder would see a tunnel or a record fall silent together with this router. */
     private boolean mayHold(Contact relay) {
-        return !source.isUnlisted() || source.exposureTo(relay) != BackupSource.Exposure.ADDRESS_AND_TUNNELS;
+        return !source.isUnlisted() || source.exposureTo(relay) != BackupSource.Exposure.ADDRESS_AND_DESTINATIONS;
     }
 
     private List<Contact> bestFirst(List<Contact> candidates) {
@@ -234,6 +243,10 @@ final class BackupDepositor {
     /** A holder must be alive to return its list, so a list that names the holder always leads to a live peer. */
     private void deposit() {
         List<Link> holders = holders();
+        for (Link former : deposits.keySet()) {
+            if (!holders.contains(former) && former.isAlive() && !mayHold(contactOf(former)))
+                former.send(new byte[] {BackupFormat.WITHDRAW});
+        }
         deposits.keySet().retainAll(holders);
         for (Link holder : holders) {
             Deposit last = deposits.get(holder);
@@ -264,6 +277,10 @@ final class BackupDepositor {
 
     private boolean isBootstrapPeer(RouterId router) {
         return bootstrap.stream().anyMatch(peer -> peer.id().equals(router));
+    }
+
+    private static Contact contactOf(Link holder) {
+        return new Contact(idOf(holder), holder.endpoint(), null);
     }
 
     private static RouterId idOf(Link holder) {

@@ -12,8 +12,8 @@ public interface BackupSource {
         /** It is a guard. */
         NONE,
         ADDRESS,
-        /** It may be a far end, or lately was one. */
-        ADDRESS_AND_TUNNELS
+        /** It may be given the router's lease records, or may be a far end, or lately was one. */
+        ADDRESS_AND_DESTINATIONS
     }
 
     /** The links that carry our own tunnels. */
@@ -47,8 +47,8 @@ public interface BackupSource {
 
     Exposure exposureTo(Contact relay);
 
-    /** Of a sample of the relays, for a router that does not know their roles yet. */
-    List<Contact> unlikelyFarEnds(List<Contact> sample);
+    /** Brings the relays' roles up to date. Nothing else does so before the first tunnel. */
+    void placeRoles();
 
     /** Fetches the {@linkplain PeerBackups#answerThroughProxy lists} of a signer that may not. */
     void askThroughProxy(Contact signer, Consumer<byte[]> onAnswer);

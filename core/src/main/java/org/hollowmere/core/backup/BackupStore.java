@@ -108,10 +108,14 @@ final class BackupStore {
         if (failed)
             offers.start(
                     link.endpoint(), cookies, BackupOffers.OFFER_FOR_MILLIS * deposit.paid / BackupOffers.FULL_PRICE);
-        env.timers().after(failed ? BackupOffers.OFFER_FOR_MILLIS : 0, () -> {
-            byLinkId.remove(link.id());
-            countBySubnet.computeIfPresent(subnetOf(link), (_, count) -> count == 1 ? null : count - 1);
-        });
+        env.timers().after(failed ? BackupOffers.OFFER_FOR_MILLIS : 0, () -> onWithdrawn(link));
+    }
+
+    void onWithdrawn(Link link) {
+        Deposit deposit = byLinkId.get(link.id());
+        if (deposit == null || deposit.link != link) return;
+        byLinkId.remove(link.id());
+        countBySubnet.computeIfPresent(subnetOf(link), (_, count) -> count == 1 ? null : count - 1);
     }
 
     List<Map<String, Object>> records() {

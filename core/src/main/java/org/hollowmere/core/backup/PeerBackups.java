@@ -21,7 +21,7 @@ public final class PeerBackups {
     /** The link frames of this type and above belong to this package. */
     public static final int FIRST_FRAME = BackupFormat.DEPOSIT;
 
-    public static final int LAST_FRAME = BackupFormat.SIGNED_LIST;
+    public static final int LAST_FRAME = BackupFormat.WITHDRAW;
 
     private final Environment env;
     private final List<Contact> bootstrap;
@@ -85,6 +85,7 @@ public final class PeerBackups {
             case BackupFormat.DEPOSIT -> store.onDeposit(link, PeerList.read(in.rest()));
             case BackupFormat.ASK_FOR_LIST -> signer.onAsked(in.end(link));
             case BackupFormat.SIGNED_LIST -> depositor.onSignedList(link.dialled(), PeerList.read(in.rest()));
+            case BackupFormat.WITHDRAW -> store.onWithdrawn(in.end(link));
             default -> throw new Malformed("unknown frame");
         }
     }

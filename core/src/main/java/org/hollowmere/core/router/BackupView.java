@@ -7,11 +7,10 @@ import org.hollowmere.core.backup.BackupSource;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.NetDb;
+import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.membership.proxy.Proxies;
 import org.hollowmere.core.tunnel.cell.Onion;
 import org.hollowmere.core.tunnel.client.CircuitManager;
-import org.hollowmere.core.tunnel.path.RelayRoles;
-import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param proxies null unless the router is unlisted
  */
 record BackupView(
-        Internet internet,
-        NetDb netDb,
-        CircuitManager circuits,
-        @Nullable Proxies proxies) implements BackupSource {
+        NetDb netDb, CircuitManager circuits, @Nullable Proxies proxies) implements BackupSource {
     @Override
     public List<Link> guardLinks() {
         return circuits.guardLinks();
@@ -79,14 +75,22 @@ record BackupView(
 
     @Override
     public Exposure exposureTo(Contact relay) {
+        if (mayBeReplica(relay)) return Exposure.ADDRESS_AND_DESTINATIONS;
         if (circuits.firstGuards().stream().anyMatch(guard -> guard.id().equals(relay.id()))) return Exposure.NONE;
         boolean isFarEnd = circuits.mayBeFarEnd(relay) || circuits.wasFarEnd(relay);
-        return isFarEnd ? Exposure.ADDRESS_AND_TUNNELS : Exposure.ADDRESS;
+        return isFarEnd ? Exposure.ADDRESS_AND_DESTINATIONS : Exposure.ADDRESS;
+    }
+
+    /** By its role, whatever our keys are. If we passed over a replica for being our holder, it would learn that it is. */
+    private boolean mayBeReplica(Contact relay) {
+        FloodfillTable table = netDb.floodfills();
+        return table.members(table.subnet(relay.endpoint())).stream()
+                .anyMatch(floodfill -> !circuits.mayBeGuard(floodfill.contact()));
     }
 
     @Override
-    public List<Contact> unlikelyFarEnds(List<Contact> sample) {
-        return RelayRoles.unlikelyFarEnds(sample, 1, internet);
+    public void placeRoles() {
+        circuits.placeRoles();
     }
 
     @Override

@@ -43,9 +43,7 @@ final class ClientAssembly implements Assembly {
         var exposure = new PathPolicy.Exposure(
                 proxies.exposedTo(), this::backupHolders, () -> bridges(lower, witnesses), errand);
         circuits = lower.newCircuits(netDb, guardRule(profile, savedGuards), exposure);
-        backups = profile.isVisitor()
-                ? null
-                : lower.newBackups(new BackupView(lower.internet(), netDb, circuits, proxies));
+        backups = profile.isVisitor() ? null : lower.newBackups(new BackupView(netDb, circuits, proxies));
         if (backups != null) lower.start(backups);
     }
 

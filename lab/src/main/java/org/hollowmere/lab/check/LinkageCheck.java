@@ -2,6 +2,7 @@ package org.hollowmere.lab.check;
 
 import static org.hollowmere.lab.check.Findings.at;
 
+import java.util.stream.IntStream;
 import org.hollowmere.core.tunnel.client.TraceTag.Purpose;
 import org.hollowmere.lab.history.Events;
 import org.hollowmere.lab.history.HistoryWriter;
@@ -10,10 +11,14 @@ import org.hollowmere.lab.history.Table;
 
 /** Promise 2: no relay's records ever contain both the sender's router identity and the destination. */
 final class LinkageCheck {
+    /** A relay that comes or goes moves the roles. Gossip spreads that, and a router then reviews its holders. */
+    private static final long ROLES_SETTLE_MS = 60_000;
+
     private LinkageCheck() {}
 
     static void check(Events network, Timeline timeline, Tunnels tunnels, Findings findings) {
         checkHoldings(network, timeline, findings);
+        checkBackups(network, timeline, findings);
         checkDatagrams(network, findings);
         for (int owner = 0; owner < timeline.destinations(); owner++) {
             for (Tunnels.Lifecycle tunnel : tunnels.of(owner)) checkPath(owner, tunnel, findings);
@@ -30,6 +35,22 @@ final class LinkageCheck {
             String story = "At %s, the %s of router %d held the key of destination %d, which is not one of its own."
                     .formatted(at(leaks.time(row)), Kind.code(place), leaks.who(row), destination);
             findings.violate(Promise.LINKAGE, leaks.time(row), story);
+        }
+    }
+
+    private static void checkBackups(Events network, Timeline timeline, Findings findings) {
+        Table pairs = network.of(Kind.PAIRED);
+        for (int row = 0; row < pairs.size(); row++) {
+            long t = pairs.time(row);
+            int destination = pairs.getInt(row, Kind.PAIRED.column("destination"));
+            int host = timeline.hostOf(destination);
+            if (IntStream.range(0, timeline.routers())
+                    .anyMatch(router -> router != host && timeline.cameOrWent(router, t - ROLES_SETTLE_MS, t)))
+                continue;
+            String story =
+                    "At %s, router %d held the lease record of destination %d, and the backup of its unlisted router."
+                            .formatted(at(t), pairs.who(row), destination);
+            findings.violate(Promise.LINKAGE, t, story);
         }
     }
 

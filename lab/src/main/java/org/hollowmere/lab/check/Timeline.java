@@ -128,6 +128,12 @@ public final class Timeline {
         return any(router, from, to, spell -> spell.trouble != Trouble.YOUNG);
     }
 
+    /** Whether such a time began or ended in the span. */
+    boolean cameOrWent(int router, long from, long to) {
+        return any(
+                router, from, to, spell -> spell.trouble != Trouble.YOUNG && (spell.from >= from || spell.until <= to));
+    }
+
     public boolean isUp(int router, long t) {
         return !any(router, t, t, spell -> spell.trouble == Trouble.DOWN || spell.isPause());
     }

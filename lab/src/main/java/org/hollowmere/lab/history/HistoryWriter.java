@@ -66,6 +66,11 @@ public final class HistoryWriter implements AutoCloseable {
         add(Kind.BETRAYED, router, t);
     }
 
+    /** The router holds this destination's lease record, and the peer backup of its unlisted router. */
+    public void paired(long t, int router, int destination) {
+        add(Kind.PAIRED, router, t, destination);
+    }
+
     /** What the operating system charged the router's process over the last {@code overMs}. */
     public void usage(long t, int router, long overMs, long cpuMs, long pssKb) {
         add(Kind.USAGE, router, t, overMs, cpuMs, pssKb);

@@ -46,6 +46,7 @@ public enum Kind {
     UNANSWERED(Subject.ROUTER),
     INSPECTED(Subject.ROUTER, word("place", Place.class), number("items")),
     LEAKED(Subject.ROUTER, word("place", Place.class), number("destination")),
+    PAIRED(Subject.ROUTER, number("destination")),
     USAGE(Subject.ROUTER, number("over_ms"), number("cpu_ms"), number("pss_kb")),
 
     DESTINATION(Subject.DESTINATION, number("router"), flag("hot")),

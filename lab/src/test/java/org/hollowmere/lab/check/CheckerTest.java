@@ -140,6 +140,15 @@ class CheckerTest {
     }
 
     @Test
+    void catchesABackupBesideItsRoutersRecordUnlessTheRolesHaveJustMoved() throws IOException {
+        history.killed(100_000, 3);
+        history.paired(99_000, 2, 1);
+        history.paired(159_000, 4, 1);
+
+        assertStories("linkage", "router 2 held the lease record of destination 1, and the backup");
+    }
+
+    @Test
     void catchesStaleAndExpiredLeases() throws IOException {
         history.published(10_000, 5, 2);
         run.add(Kind.RESOLVED, 5, 40_499, 1, 500, 0, 1, 600_000);

@@ -270,7 +270,9 @@ public final class TunnelRpcClient {
 
     /** Also checks our current guards, because a guard that later becomes a floodfill remains a guard. */
     boolean mayBeGuard(Contact floodfill) {
-        return tunnels.mayBeGuard(floodfill) || tunnels.outbound().stream().anyMatch(out -> out.hasGuard(floodfill));
+        return tunnels.mayBeGuard(floodfill)
+                || tunnels.hidesBehind(floodfill)
+                || tunnels.outbound().stream().anyMatch(out -> out.hasGuard(floodfill));
     }
 
     private static <T extends Tunnel> @Nullable T pick(

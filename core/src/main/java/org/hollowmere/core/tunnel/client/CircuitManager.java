@@ -158,6 +158,16 @@ public final class CircuitManager {
         return guards.hasRoute(relays);
     }
 
+    /** Places the bounds among the relays that are listed now, and leaves the tunnels as they are. */
+    public void placeRoles() {
+        roles().update(relays);
+    }
+
+    /** See {@link RelayRoles#mayBeGuard}. */
+    public boolean mayBeGuard(Contact floodfill) {
+        return roles().mayBeGuard(floodfill);
+    }
+
     public boolean mayBeFarEnd(Contact relay) {
         return roles().allow(relay, RelayRoles.Role.FAR_END);
     }
@@ -200,6 +210,13 @@ public final class CircuitManager {
     /** Whether even expedited frames have a long wait for this router's uplink. */
     boolean isUplinkBacklogged() {
         return links.queueDelayMillis(Link.Priority.EXPEDITED) >= CoDel.TARGET_MILLIS;
+    }
+
+    /** See {@link Tunnels#hidesBehind}. */
+    boolean hidesBehind(Contact router) {
+        return selector.policy().exposure() != null
+                && guards.has(router)
+                && all.stream().anyMatch(circuit -> circuit.wasBuilt() && circuit.hasGuard(router));
     }
 
     /** While a witness may be a far end of the peer, and so see it answer, no call is safe through anyone. */

@@ -21,6 +21,11 @@ public interface Tunnels {
     /** Also decided by a public rule. A floodfill that may be a guard must not be asked for a record, or given one. */
     boolean mayBeGuard(Contact floodfill);
 
+    /** Whether this router hides its address, and that one sees it as the first hop of any destination's tunnel. */
+    default boolean hidesBehind(Contact router) {
+        return false;
+    }
+
     /**
      * Whether a source or a desk must show this router nothing of a call, even if there is no other way. They call
      * seconds after they start, so whoever has seen the start could match the two.
