@@ -19,8 +19,7 @@ Facts are read from the hosts' logs, with a place for each host. A repeated list
 
 A shared record first lost keys in one case: `delete_mailbox` at another router had given it a tombstone, and hosts sign for a write below one. The writer now starts a new record when a host says so.
 
-**Still to do.** A pick and a label are a record for each letter, for 34 days. So a start takes about 1.2 s for each thousand keyed letters of the last month, and beyond some 30,000 a reader's first `open` fails and must be repeated. The listing goes on meanwhile.
-By reading, a start of 4498513b took about as long. The cure is to pack facts that are below the parcels' floor into a few long records, and then raise their own floors.
+**Still to do.** A pick and a label are a record for each letter, for 34 days, so [a busy mailbox opens slowly](../bugs/busy-mailbox-opens-slowly.md).
 
 ## Room
 

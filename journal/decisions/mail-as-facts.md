@@ -61,9 +61,23 @@ That costs every answer two more round trips, unless the flag and the listing go
 **Mail's code has grown, to 15,632 lines.** The guess was that 5,000 would go and 2,500 come. About 4,100 went with whole files. But `mail.facts` has 2,600 new lines, the hosts' side 2,000, and the upgrade and `answers` 900.
 The parts that this left alone have about 8,000, so the 10,214 of bac96f4a were out of reach.
 
+After [acks waited for certainty](acks-only-when-certain.md), and a search for dead code, it has 14,495 lines. Of those that went, 1,044 only moved, to the module `upgrade`.
+`duplicates` finds no logic twice in it, and every method has a caller. So the rest can shrink only by giving something up: the file with its spool and salvage, moves, or readers' own labels.
+
+`newsroom.upgrade` has not moved. The desk, the hosts and the administration call it from eleven classes, and it needs their formats, so it would take an interface for each.
+
+## The first keyed ack of a large file
+
+Its reply must wait until no resend has the text. So it waited until all letters had been met, which takes seven uses of the run's rows for each key.
+
+| 200,000 keyed messages, one run each on a busy machine | the ack |
+| --- | --- |
+| Meeting every letter first | 8.7 s, so over the limit of 52 s from about a million |
+| An index of keys in the file | Not built: a new kind of record, and an upgrade |
+| **Reading the letters only for the keys that have just become done** | 0.4 s. Each keyed ack does that until the letters have been met in the background |
+
 ## What is left
 
-- The first keyed ack after a file's start waits until all its letters have been met, so that no resend keeps the text. With a million keyed messages that can pass the ack's 52 s, and it must then be sent again. An index of keys in the file would end that.
-- Each start lists ten days of acks. A mailbox that acknowledges all day needs them condensed, or listed from its oldest letter on.
+- [A start lists a month of picks and ten days of acks](../bugs/busy-mailbox-opens-slowly.md).
 - A connection keeps a row for each stream that it has shown, on disk, until it ends.
 - The random model leaves out wrong clocks, keys that are used again, orphans, quotas and the upgrade. `ReadingTest` has fixed stories for some, and the lab's search draws others.

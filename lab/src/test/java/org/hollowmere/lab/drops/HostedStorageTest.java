@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.Parcel;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Section;
@@ -21,6 +22,7 @@ import org.hollowmere.mail.facts.FactStore.Finding;
 import org.hollowmere.mail.facts.FactStore.Finding.Missing;
 import org.hollowmere.mail.facts.Key;
 import org.hollowmere.mail.facts.LetterFeed;
+import org.hollowmere.mail.facts.MessageName;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StoredLetter;
@@ -33,6 +35,7 @@ import org.hollowmere.upgrade.mail.MailConverter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@link HostedMail} promises to the planner, at three real hosts in virtual time. */
 @org.junit.jupiter.api.Tag("slow")
@@ -224,6 +227,29 @@ class HostedStorageTest {
 
             assertThat(new Run(world).facts).hasSize(20_000);
             assertThat(world.now() - began).isLessThan(30_000);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/busy-mailbox-opens-slowly.md", withExceptions = AssertionError.class)
+    void aStartDoesNotWaitForThePicksOfAMonthsAcknowledgedMail() throws Exception {
+        World.run(Seeds.of(9), world -> {
+            var run = new Run(world);
+            var picks = new ArrayList<Fact>();
+            var done = new ArrayList<Key>();
+            for (int i = 0; i < 40_000; i++) {
+                var copy = new Fact.Pick.Copy(0, new Key(i, i, world.now(), false), new MessageName(i, 0));
+                picks.add(new Fact.Pick(new Position(world.now() / 1000, 1, i), i, 1, i, List.of(copy)));
+                done.add(copy.key());
+            }
+            run.mail.write(picks);
+            for (int from = 0; from < done.size(); from += 4000)
+                run.mail.write(List.of(new Fact.Done(done.subList(from, from + 4000))));
+            world.sleep(120);
+            world.skipDays(3);
+            new MailStore(new Run(world).mail).raiseFloor(world.now());
+
+            assertThat(run.millisOf(() -> new Run(world))).isLessThan(40_000);
         });
     }
 

@@ -46,8 +46,10 @@ class RoundTripsTest {
             var acks = new LongSummaryStatistics();
 
             for (int i = 0; i <= 40; i++) {
-                if (i == 1 && state == FirstHost.KILLED) world.hosts.getFirst().machine.kill();
-                if (i == 1 && state == FirstHost.PAUSED) world.hosts.getFirst().machine.setPaused(true);
+                if (i == 1 && state == FirstHost.KILLED)
+                    world.hosts.getFirst().machine.kill();
+                if (i == 1 && state == FirstHost.PAUSED)
+                    world.hosts.getFirst().machine.setPaused(true);
                 boolean isKeyed = i % 2 == 0;
                 MailModel.Copy copy = model.onSent("m" + i, new Mail(isKeyed ? "key" + i : "", world.now()));
                 inflow.send(copy, 20);
@@ -59,7 +61,8 @@ class RoundTripsTest {
                 if (i > 0) dropReceipts.accept(wait); // The first must fetch the drop's card.
                 int count = 2 * i + 2;
                 world.await("both", () -> router.connection().shown.size() == count);
-                for (MailModel.Showing it : router.connection().shown.subList(count - 2, count).stream().toList()) {
+                for (MailModel.Showing it : router.connection().shown.subList(count - 2, count).stream()
+                        .toList()) {
                     router.ack(it);
                     world.await("an ack", () -> model.sentAcks.size() > acks.getCount() && router.isIdle());
                     acks.accept(timeOfLast("answered", model) - timeOfLast("acks", model));
