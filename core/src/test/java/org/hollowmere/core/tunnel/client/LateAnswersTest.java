@@ -23,7 +23,9 @@ class LateAnswersTest {
     void afterManySilentTunnelsTheNextIsGivenLonger() {
         owner.ignored.addAll(List.of(TunnelFrame.NOTICE, TunnelFrame.CELL));
         tunnel.onLost();
-        network.runUntil(() -> owner.millisToTimeOut.size() >= 12);
+        network.runUntil(() -> owner.millisToTimeOut.size() >= 8);
+        int begunEarlier = owner.millisToTimeOut.size() + owner.buildsUnderWay();
+        network.runUntil(() -> owner.millisToTimeOut.size() > begunEarlier);
         assertThat(owner.millisToTimeOut.getLast()).isGreaterThan(owner.millisToTimeOut.getFirst() + 2_000);
     }
 

@@ -75,7 +75,7 @@ class StuckTunnelTest {
         long start = network.now();
         while (tunnels.stream().anyMatch(tunnel -> !((OwnedTunnel) tunnel).isFailing() && tunnel.isInService())) {
             var stream = sender.connect(receiver);
-            if (stream.hasRoom()) stream.send(new Message(new byte[10_000]));
+            if (stream.hasRoomFor(10_000)) stream.send(new Message(new byte[10_000]));
             network.run(200);
         }
         return network.now() - start;

@@ -60,6 +60,10 @@ final class TunnelOwner extends Intruder implements Tunnels.Listener, TunnelObse
         }
     }
 
+    int buildsUnderWay() {
+        return startedAt.size();
+    }
+
     @Override
     public void onBuildStarted(int tunnel, boolean inbound, List<Contact> hops) {
         startedAt.put(tunnel, network.now());
