@@ -222,7 +222,6 @@ public final class Shelf implements Closeable {
     }
 
     void change(RecordTable open, Database.Changes changes) throws IOException {
-        assert Thread.holdsLock(this);
         open.transaction(changes);
         percentFull = policy.percentFull(open, quota);
     }
