@@ -44,6 +44,10 @@ final class BuildPriority {
         if (shortage.onRefused(refusalsInARow)) outbound.forEach(DirectionalPool::wake);
     }
 
+    void onAmpleRoom() {
+        if (shortage.onAmpleRoom()) outbound.forEach(DirectionalPool::wake);
+    }
+
     long outboundMakeDoUntil() {
         return shortage.endsAt();
     }

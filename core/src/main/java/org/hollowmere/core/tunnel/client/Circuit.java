@@ -94,6 +94,9 @@ public final class Circuit {
     /** Whether the build met a relay that is full, and not just short of CPU or shedding load for a moment. */
     boolean foundNoRoom;
 
+    /** Whether every hop that has accepted had room to spare. */
+    boolean foundAmpleRoom = true;
+
     Circuit(
             CircuitManager circuits,
             Guard guard,
@@ -256,6 +259,7 @@ public final class Circuit {
                     onNearlyFull(hop);
                     return;
                 }
+                foundAmpleRoom &= accepted.room() == BuildReply.Room.AMPLE;
                 boolean shedding = accepted.room() == BuildReply.Room.SHEDDING;
                 if (shedding && !builder.isStranded()) {
                     onRefused(hop, BAN_SHEDDING_MILLIS);

@@ -27,6 +27,13 @@ final class RoomShortage {
         return true;
     }
 
+    /** No hop of a new tunnel was nearly full. Returns whether that has ended a shortage. */
+    boolean onAmpleRoom() {
+        if (!isOn()) return false;
+        endsAt = Long.MIN_VALUE;
+        return true;
+    }
+
     private boolean isOn() {
         return env.now() < endsAt;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
@@ -62,6 +63,28 @@ class RoomShortageTest {
         network.run(280_000);
 
         assertThat(counts(refused)).containsExactly(2, 2, 2, 2);
+    }
+
+    @Test
+    void orAsSoonAsItGetsATunnelWhoseRelaysHaveRoomToSpare() {
+        limitRelays(Links.NO_LIMIT);
+        ((OwnedTunnel) refused.tunnels().inbound().getFirst()).onLost();
+        ((OwnedTunnel) refused.tunnels().inbound().getFirst()).onLost();
+
+        network.run(30_000);
+
+        assertThat(counts(refused)).containsExactly(2, 2, 2, 2);
+    }
+
+    @Test
+    void aSecondPoolThatWasRefusedIsBuiltBeforeItsFirstUseOnceThereIsRoom() {
+        App late = owner.open(Seed.generate(network.random));
+        network.run(60_000);
+        limitRelays(Links.NO_LIMIT);
+
+        network.run(60_000);
+
+        assertThat(counts(late)).containsExactly(2, 2, 2, 2);
     }
 
     private void limitRelays(int kbit) {
