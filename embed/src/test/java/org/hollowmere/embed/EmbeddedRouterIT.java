@@ -119,6 +119,16 @@ class EmbeddedRouterIT {
             assertThatThrownBy(builder("busy")::start)
                     .isInstanceOf(Problem.class)
                     .hasMessageContaining("already running");
+            assertThat(Run.hollowmere(
+                                    "router",
+                                    "--testnet",
+                                    "--client",
+                                    "--data",
+                                    project.resolve("busy"),
+                                    "--bootstrap",
+                                    bootstrap())
+                            .err())
+                    .contains("already running");
         }
     }
 

@@ -7,7 +7,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 
-/** Something that the user can put right: what went wrong, and what to do about it. Never shown as a stack trace. */
+/** Something that the user can put right: what went wrong, and what to do about it. Our commands never show it as a stack trace. */
 public class Problem extends Exception {
     private static final long serialVersionUID = 1;
     private final String what;
@@ -20,7 +20,7 @@ public class Problem extends Exception {
     }
 
     Problem(String what, String hint, String key) {
-        super(what + " " + hint, null, false, false);
+        super(what + " " + hint, null, false, true); // An application that embeds a router may not catch it.
         this.key = key;
         this.what = what;
         this.hint = hint;
