@@ -15,6 +15,7 @@ import org.hollowmere.cleaner.formats.Job;
 import org.hollowmere.cleaner.formats.Report;
 import org.hollowmere.cleaner.formats.Scratch;
 import org.hollowmere.cleaner.formats.Verdict;
+import org.hollowmere.text.Language;
 
 /** Runs {@link CleanerMain} for one file, in this program's own Java. All passes through pipes, and nothing through a disk. */
 final class CleanerProcess implements AutoCloseable {
@@ -63,6 +64,7 @@ final class CleanerProcess implements AutoCloseable {
                 });
         input = new DataOutputStream(process.getOutputStream());
         input.writeUTF(id.toString());
+        input.writeUTF(Language.current().name());
         job.write(input);
         input.writeLong(length);
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import org.hollowmere.attachment.Attachment;
 import org.hollowmere.cleaner.formats.Format;
 import org.hollowmere.cleaner.formats.Verdict;
+import org.hollowmere.text.Language;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -27,6 +28,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FormatsTest {
     private static final String MAIL =
             "Delivered-To: jo@corp.example\r\nReceived: from pc-17\r\n\tby mail\r\nFrom: boss@corp.example\r\n\r\nPay them.\r\n";
+
+    @Test
+    void theCleaningProcessSpeaksItsOwnersLanguage() throws IOException {
+        Language.use(Language.ES);
+        try (Screening screening = screen("<html><p>Memo<p style='display:none'>Novak".getBytes(UTF_8))) {
+            assertThat(screening.outcome()).startsWith("Queda retenido porque este tipo de documento");
+        } finally {
+            Language.use(Language.EN);
+        }
+    }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

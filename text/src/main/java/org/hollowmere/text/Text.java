@@ -100,8 +100,10 @@ public final class Text {
         var bundles = new ArrayList<ResourceBundle>();
         for (String name : List.of("text", "cleaning"))
             bundles.add(ResourceBundle.getBundle(folder + name, UserLocale.language()));
-        if (language != Language.EN)
-            bundles.add(ResourceBundle.getBundle(folder + "translations.source_" + language.tag()));
+        if (language != Language.EN) {
+            for (String name : List.of("source", "cleaning"))
+                bundles.add(ResourceBundle.getBundle(folder + "translations." + name + "_" + language.tag()));
+        }
         var texts = new HashMap<String, String>();
         for (ResourceBundle bundle : bundles) bundle.keySet().forEach(key -> texts.put(key, bundle.getString(key)));
         return Map.copyOf(texts);

@@ -22,18 +22,19 @@ class TranslationsTest {
     static final Path WEB = Path.of("../web/src/main/text");
 
     private static final Path OWN = Path.of("src/main/resources/org/hollowmere/text/translations");
+    private static final String SOURCE = "source_es.properties";
+    private static final String CLEANING = "cleaning_es.properties";
     private static final Pattern PLACEHOLDER = Pattern.compile("%[^a-z]*[a-z]?");
 
     @ParameterizedTest
     @EnumSource(names = "EN", mode = EnumSource.Mode.EXCLUDE)
     void eachHasTheSameSentencesWithTheirPlaceholders(Language language) throws IOException {
-        String file = "source_" + language.tag() + ".properties";
-        for (Path folder : List.of(OWN, WEB)) {
+        for (Path spanish : List.of(OWN.resolve(SOURCE), OWN.resolve(CLEANING), WEB.resolve(SOURCE))) {
+            Path folder = spanish.resolveSibling("");
+            String file = spanish.getFileName().toString().replace("_es", "_" + language.tag());
             Map<String, String> english = folder.equals(WEB) ? read(WEB.resolve("text.properties")) : Text.all();
             Map<String, String> translated = read(folder.resolve(file));
-            assertThat(translated.keySet())
-                    .isEqualTo(read(folder.resolve("source_es.properties")).keySet())
-                    .isSubsetOf(english.keySet());
+            assertThat(translated.keySet()).isEqualTo(read(spanish).keySet()).isSubsetOf(english.keySet());
             translated.forEach((key, text) -> {
                 assertThat(placeholders(text)).as(key).isEqualTo(placeholders(english.get(key)));
                 // Once its owner agrees, a page replaces these words.
@@ -43,11 +44,23 @@ class TranslationsTest {
         }
     }
 
+    @Test
+    void allThatASourceIsToldOfAFileOrAReceiptIsTranslated() throws IOException {
+        var translated = new HashMap<>(read(OWN.resolve(SOURCE)));
+        translated.putAll(read(OWN.resolve(CLEANING)));
+        assertThat(read(OWN.resolveSibling("cleaning.properties")).keySet())
+                .filteredOn(key -> !key.startsWith("desk_"))
+                .isSubsetOf(translated.keySet());
+        assertThat(Text.all().keySet())
+                .filteredOn(key -> key.matches("sent(_(?!file).*)?"))
+                .isSubsetOf(translated.keySet());
+    }
+
     /** Or the page would show the translation of what is true only of the program. */
     @Test
     void whatTheWebPageSaysDifferentlyIsTranslatedToo() throws IOException {
-        Map<String, String> program = read(OWN.resolve("source_es.properties"));
-        Map<String, String> page = read(WEB.resolve("source_es.properties"));
+        Map<String, String> program = read(OWN.resolve(SOURCE));
+        Map<String, String> page = read(WEB.resolve(SOURCE));
         assertThat(read(WEB.resolve("text.properties")).keySet())
                 .filteredOn(key -> program.containsKey(key))
                 .isNotEmpty()

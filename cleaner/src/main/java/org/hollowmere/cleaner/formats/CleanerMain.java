@@ -12,11 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import javax.imageio.ImageIO;
+import org.hollowmere.text.Language;
 import org.hollowmere.text.UserLocale;
 
 /**
  * The process that cleans one file. It has none of its parent's secrets, may use far more memory than a source's program,
- * and can be killed. It reads the id of its {@link Scratch}, its {@link Job}, the length and
+ * and can be killed. It reads the id of its {@link Scratch}, its {@link Language}, its {@link Job}, the length and
  * the content; and writes a {@link Report} and the copies. It ends when its input is closed.
  */
 public final class CleanerMain {
@@ -33,6 +34,7 @@ public final class CleanerMain {
             ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
             scratch.remove();
         }));
+        Language.use(Language.valueOf(in.readUTF()));
         Job job = Job.read(in);
         var content = new Content(in, in.readLong());
         answer(new Cleaning(scratch), content, job, out);
