@@ -1,8 +1,14 @@
 // The raw functions of libsodium's WebAssembly build. A 64-bit argument is two words, the low one first.
-import instantiate from "libsodium-sumo";
+import code from "sodium-code";
+import instantiate from "sodium-script";
 
 export async function loadSodium() {
-  const module = await instantiate({ getRandomValue: () => crypto.getRandomValues(new Uint32Array(1))[0] });
+  const bytes = new Uint8Array(code.length).map((_, index) => code.charCodeAt(index) - 40); // See bundle.js.
+  const compiled = await WebAssembly.compile(bytes);
+  const module = await instantiate({
+    instantiateWasm: (imports, done) => done(new WebAssembly.Instance(compiled, imports)),
+    getRandomValue: () => crypto.getRandomValues(new Uint32Array(1))[0],
+  });
   if (module._sodium_init() < 0) throw new Error("libsodium could not start");
   let scratchAt = 0;
   let scratchSize = 0;
