@@ -147,6 +147,8 @@ class OperatingIT {
                 dpkg-deb --contents hollowmere_*.deb | grep pdfbox.jar
                 mkdir tar; tar -xf hollowmere-*.tar.gz --strip-components=1 -C tar
                 cmp "$2" tar/network; cmp "$2" deb/usr/lib/hollowmere/network
+                tar/hollowmere web packaged.html --testnet; "${1%/*}/../hollowmere" web checkout.html --testnet --network "$2"
+                cmp packaged.html checkout.html; grep -q hollowmere-network packaged.html
                 tar/hollowmere network draft next --after "$2" --download hollowmere-*.tar.gz
                 tar/hollowmere network sign next --key "${2%/*}/keeper.key"
                 tar/hollowmere network check hollowmere-*.tar.gz --network next""";

@@ -1,10 +1,17 @@
 package org.hollowmere.web;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.networkfile.NetworkFile;
 import org.hollowmere.core.router.RouterConfig;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.WitnessStore;
 import org.hollowmere.newsroom.source.RandomDelay;
@@ -12,6 +19,7 @@ import org.hollowmere.newsroom.source.SourcePages;
 import org.hollowmere.newsroom.source.VisitGap;
 import org.hollowmere.newsroom.web.Site;
 import org.hollowmere.node.bridge.Bridges;
+import org.hollowmere.node.network.KnownNetwork;
 import org.hollowmere.text.Problem;
 import org.hollowmere.web.browser.Fields;
 import org.hollowmere.web.browser.Inbox;
@@ -21,13 +29,14 @@ import org.hollowmere.web.files.TabScreener;
 public final class SourceTab {
     private SourceTab() {}
 
-    public static void main(String[] arguments) throws Problem {
+    public static void main(String[] arguments) throws Problem, Malformed {
         Fields settings = Inbox.settings();
         var joining = new BootstrapOptions(
                 settings.text("cards").lines().toList(),
                 settings.flag("testnet"),
                 RouterConfig.NO_LIMIT,
-                inRandomOrder(settings.text("bridges")));
+                inRandomOrder(settings.text("bridges")),
+                pinned(settings));
         var pages = new SourcePages(
                 joining,
                 settings.text("invitation"),
@@ -37,6 +46,14 @@ public final class SourceTab {
                 new TabScreener());
         var site = new Site(pages, pages::close);
         Inbox.serve(request -> answer(site, request));
+    }
+
+    /** Its router fetches later editions of that file, and so learns of a newer version. */
+    private static KnownNetwork pinned(Fields settings) throws Malformed {
+        String text = settings.text("network");
+        if (text.isEmpty()) return KnownNetwork.NONE;
+        NetworkFile file = NetworkFile.parse(text.getBytes(UTF_8), new SodiumCrypto());
+        return new KnownNetwork(Optional.of(file), List.of(), settings.text("version"), KnownNetwork.User.ABSENT);
     }
 
     /** The first that answers is used, and no one owner is to see every source. */

@@ -9,14 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.hollowmere.core.crypto.SodiumCrypto;
-import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.web.WebPage;
-import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.node.bridge.BridgeCard;
 import org.hollowmere.node.bridge.Bridges;
+import org.hollowmere.node.network.NetworkFiles;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.text.Problem;
 
@@ -48,10 +48,9 @@ public record TestnetBridge(Testnet network) {
 
     /** Writes the source's page for this network, and returns its file. If that fails, the network stays up. */
     public Path writePage() throws Problem {
-        List<String> cards = BootstrapOptions.cardsFrom(network.directory().resolve("bootstrap"));
+        var pinned = Optional.of(NetworkFiles.read(network.directory().resolve(TestnetKeeper.FILE)));
         Path file = network.directory().resolve("hollowmere.html");
-        WebPage.of(new BootstrapOptions(cards, true, RouterConfig.NO_LIMIT, Bridges.read(cardFile())))
-                .writeTo(file);
+        WebPage.of(List.of(), pinned, Bridges.read(cardFile()), true).writeTo(file);
         return file;
     }
 

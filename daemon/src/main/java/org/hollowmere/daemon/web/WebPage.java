@@ -7,27 +7,39 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.networkfile.NetworkFile;
+import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Internet;
+import org.hollowmere.daemon.config.Version;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.node.bridge.BridgeCard;
+import org.hollowmere.node.bridge.Bridges;
+import org.hollowmere.node.network.KnownNetwork;
 import org.hollowmere.text.Problem;
 
-/** The source's page as one HTML file. The same sources, routers and bridges always give the same bytes. */
+/** The source's page as one HTML file. The same sources, network file, routers and bridges always give the same bytes. */
 public record WebPage(byte[] html) {
     private static final Path HOME = Path.of(System.getProperty("hollowmere.home", "."));
     private static final Path TEMPLATE = HOME.resolve("web/target/page.html");
 
     /** With no routers or no bridges, it asks its user for them as the program does. */
-    public static WebPage of(BootstrapOptions joining) throws Problem {
+    public static WebPage of(List<String> cards, Optional<NetworkFile> pinned, Bridges bridges, boolean testnet)
+            throws Problem {
+        var known = new KnownNetwork(pinned, List.of(), Version.TEXT, KnownNetwork.User.ABSENT);
+        BootstrapOptions joining =
+                new BootstrapOptions(cards, testnet, RouterConfig.NO_LIMIT, bridges, known).orPackaged();
         if (!joining.allCards().isEmpty()) ClientRouter.checkCards(joining);
         checkBridges(joining);
         String network = new String(
                 Json.line(Json.object(
-                        "cards", String.join("\n", joining.allCards()),
+                        "cards", String.join("\n", joining.cards()),
                         "bridges", String.join("\n", joining.bridges().revealLines()),
+                        "network", pinned.map(NetworkFile::toText).orElse(""),
+                        "version", Version.TEXT,
                         "testnet", joining.testnet())),
                 UTF_8);
         try {
@@ -39,7 +51,7 @@ public record WebPage(byte[] html) {
             throw Problem.cannot(
                     "read the built page " + TEMPLATE,
                     e,
-                    "Run this in a source checkout, with npm installed. `web/build` builds it.");
+                    "Use the package hollowmere, or a source checkout with npm installed, where `web/build` builds it.");
         }
     }
 

@@ -1,11 +1,14 @@
 package org.hollowmere.web.browser;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.Locale;
 import org.hollowmere.attachment.FileNames;
 import org.hollowmere.core.crypto.Primitives;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.node.Machine;
 import org.hollowmere.node.bridge.WebSockets;
+import org.hollowmere.node.network.Mirror;
 import org.hollowmere.text.Language;
 import org.hollowmere.text.Text;
 import org.hollowmere.text.UserLocale;
@@ -66,6 +69,12 @@ public final class Bindings {
 
     @Backport(value = LoggerFactory.class, name = "<clinit>")
     public static void findNoLoggers() {}
+
+    /** A tab always uses a bridge, and whoever does is never offered a mirror. */
+    @Backport
+    public static byte[] fetch(Mirror mirror, Duration timeout) throws IOException {
+        throw new IOException("a web page can reach only bridges");
+    }
 
     /** The browser names the files that it saves. */
     @Backport(FileNames.class)

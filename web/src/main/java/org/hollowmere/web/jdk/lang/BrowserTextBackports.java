@@ -3,6 +3,7 @@ package org.hollowmere.web.jdk.lang;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -18,6 +19,13 @@ import org.hollowmere.web.compiler.Backport;
 /** Methods of strings and properties. */
 public final class BrowserTextBackports {
     private BrowserTextBackports() {}
+
+    @Backport(Long.class)
+    public static long parseUnsignedLong(String text) {
+        var value = new BigInteger(text);
+        if (text.startsWith("-") || value.bitLength() > Long.SIZE) throw new NumberFormatException("out of range");
+        return value.longValue();
+    }
 
     @Backport
     public static Stream<String> lines(String text) {
