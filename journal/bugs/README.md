@@ -5,16 +5,16 @@ Written by `scripts/journal-index`.
 ## Open
 
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
+- [A busy mailbox with hosts takes minutes to open after a start](busy-mailbox-opens-slowly.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [A damaged JPEG 2000 picture keeps the cleaner busy](damaged-jpeg-2000-hangs-the-cleaner.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
+- [A floodfill's records linked an unlisted router's IP address to its destination](floodfill-links-address-and-record.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
-- [An acknowledged answer comes again if another router uses its label in the same moment](label-reused-during-its-ack.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
-- [In a small network, `mail-hosts found` and `status` can find no safe way for minutes](mail-hosts-finds-no-safe-way.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
@@ -31,10 +31,8 @@ Written by `scripts/journal-index`.
 - [Beside relays that are starved of CPU, builds time out, and one of those relays refuses none](starved-relay-answers-builds-late.md)
 - [When most relays suddenly become 2 s slower, a few messages time out](sudden-delay-times-out-messages.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
-- [Three cards leave a source no safe way more often than they did](three-cards-can-leave-no-way.md)
+- [A source whose cards may all be far ends has no safe way](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
-- [In an outage, a router with two usable guards often puts every tunnel on one](two-guards-become-one.md)
-- [Readers at two routers can be shown different copies of one keyed message](two-readers-see-two-copies.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Two programs that run at once can date each other's calls, where there is no keyring](witnesses-are-forgotten.md)
@@ -56,6 +54,7 @@ Written by `scripts/journal-index`.
 - [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
 - [Strangers who pay can fill their part of a drop](strangers-fill-a-drop.md)
 - [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
+- [In an outage, a router with two usable guards often puts every tunnel on one](two-guards-become-one.md)
 - [Some advice has no default that could replace it](what-no-default-can-guard.md)
 - [Whoever has most work or most subnets wins a flood](whoever-pays-most-wins-a-flood.md)
 
@@ -344,6 +343,7 @@ Written by `scripts/journal-index`.
 - [A forced spare folder dropped a hiring or a retention, and nobody was told](fork-drops-retention.md)
 - [A cleaned form lost its dates](form-loses-its-dates.md)
 - [A replaced host that was switched on again brought back a deleted tip](former-host-revives-a-deleted-tip.md)
+- [A floodfill whose line had narrowed dropped forwarded lookups without a word](forwarded-lookups-are-dropped.md)
 - [`mail-hosts found` from a backup hid the loss of all mail](found-again-hides-lost-mail.md)
 - [Founding mail hosts in a network that had just started failed, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [On a full disk, a mailbox could not delete many short messages at once](full-disk-cannot-delete-short-mail.md)
@@ -432,6 +432,7 @@ Written by `scripts/journal-index`.
 - [A backup that was killed left a copy of the desk, and nobody was told](killed-backup-leaves-draft.md)
 - [Without hard links, a kill right after a salvage left the old database in free blocks](killed-salvage-without-links.md)
 - [An answer that another router stores changes its label on the reader's next connection](label-changes-between-connections.md)
+- [An acknowledged answer comes again if another router uses its label in the same moment](label-reused-during-its-ack.md)
 - [A call that had been held back was sent when a dead relay's ban lapsed](lapsed-ban-frees-a-call.md)
 - [A large mailbox with one copy refused mail until its file had been checked](large-file-refuses-mail-at-its-start.md)
 - [A host with very many letters can take more than 45 s to come back](large-host-starts-late.md)
@@ -485,6 +486,7 @@ Written by `scripts/journal-index`.
 - [A site whose key file was missing silently got a new address](lost-key-new-address.md)
 - [One lost packet ended a busy tunnel](lost-lease-ends-tunnel.md)
 - [A busy mail host that is short of CPU takes minutes to catch up](mail-host-catches-up-slowly.md)
+- [In a small network, `mail-hosts found` and `status` found no safe way for minutes](mail-hosts-finds-no-safe-way.md)
 - [A mailbox lost confirmed mail that was only in SQLite's log](mail-in-the-log.md)
 - [A large mailbox exhausted the heap of a Java reader](mailbox-backlog.md)
 - [A wrong wall clock made a mailbox store a key twice](mailbox-key-clock.md)
@@ -652,6 +654,7 @@ Written by `scripts/journal-index`.
 - [A refused pin, and then an ack at another run, erased both copies of a message](refused-pin-then-ack-elsewhere.md)
 - [A refused renewal had signed the release of unfetched tips](refused-renew-releases-tips.md)
 - [systemd restarts a router whose settings were refused, every two seconds](refused-settings-are-retried-for-ever.md)
+- [A refused start in the same process freed the running router's lock](refused-start-frees-the-lock.md)
 - [A refused tip let the one before it be sealed twice](refused-tip-doubles-another.md)
 - [One machine found the relay that hosted a known address, at its next restart](relay-restart-unmasks.md)
 - [After a release, sources of bac96f4a saw no later removal](release-hides-removals-from-old-sources.md)
@@ -742,6 +745,7 @@ Written by `scripts/journal-index`.
 - [Replacing a retired host as seized ousted its successor](seizing-a-retired-host-ousts-its-successor.md)
 - [`send` did not say that its message might have arrived](send-hides-unknown-outcome.md)
 - [A send that had lost its safe route waited for up to half an hour, and gave a wrong reason](send-outlasts-its-limit.md)
+- [In Firefox, the web page could stall at a visit's first proof of work](send-stalls-in-firefox.md)
 - [A stranger's files made a desk warn of its own disk](sender-raises-disk-alarm.md)
 - [A reply that had gone out was still a draft](sent-reply-stays-a-draft.md)
 - [A database that its owner had set aside as `desk.db-replaced` was erased](set-aside-database-erased.md)
@@ -870,6 +874,7 @@ Written by `scripts/journal-index`.
 - [With two mail hosts gone for good, the hints went in a circle](two-gone-mail-hosts-cannot-be-replaced.md)
 - [The two quickest peers could confirm a wrong time](two-peers-confirm-a-wrong-time.md)
 - [Two programs that sent one upload at once shared its files](two-programs-share-files.md)
+- [Readers at two routers can be shown different copies of one keyed message](two-readers-see-two-copies.md)
 - [With two hosts, a deleted tip can come back after its date](two-restarts-revive-a-deleted-tip.md)
 - [Several streams to one slow reader had accepted messages fail](two-senders-fail-a-steady-reader.md)
 - [Two stories fail the newsroom's search](two-stories-fail-the-search.md)

@@ -3,8 +3,10 @@
 Written by `scripts/journal-index`.
 
 - [A hundred thousand streams to one address](a-hundred-thousand-streams.md)
+- [A phrase that a phone can stretch](a-phrase-that-a-phone-can-stretch.md)
 - [Where a source's start goes](a-sources-start.md)
 - [A transfer's first seconds](a-transfers-first-seconds.md)
+- [An ack is written only when it is certain what it means](acks-only-when-certain.md)
 - [Matching an answer to its question](answers-through-drops.md)
 - [Finding a destination from a hash](apps-aliases.md)
 - [Byte streams: credit, and when to say "connected"](apps-byte-streams.md)
@@ -18,6 +20,7 @@ Written by `scripts/journal-index`.
 - [A chat whose mail comes in any order](chat-order-and-members.md)
 - [A messenger on drops](chat.md)
 - [`./check` runs named steps](check-in-steps.md)
+- [Libraries for Python and Node, and a router inside a Java application](client-libraries.md)
 - [Closing the log of a mailbox's earlier run](closing-a-writers-log.md)
 - [The optimising compiler, once a router is busy](compiler-on-demand.md)
 - [Congestion control above the links](congestion-control.md)
@@ -74,6 +77,7 @@ Written by `scripts/journal-index`.
 - [A floodfill that is full of junk](netdb-junk.md)
 - [Floodfills that appoint themselves](netdb-promotion.md)
 - [Knowing the floodfills, the relays and the time](netdb-table.md)
+- [A network file: a way in that outlasts the first relays](network-file.md)
 - [Check each copy before it leaves](newsroom-checking-copies.md)
 - [Cleaning builds a new file from what is known to be content](newsroom-cleaning.md)
 - [Sources and desks on the store](newsroom-clients-on-the-store.md)
@@ -128,6 +132,7 @@ Written by `scripts/journal-index`.
 - [A surge beside conversations](surge.md)
 - [A whole network that is suspended](suspended-machine.md)
 - [The job, the target and the first choices](the-job.md)
+- [The source's page in a browser's tab](the-sources-web-page.md)
 - [The tail in outages](the-tail-in-outages.md)
 - [A budget of builds for the whole router](tunnel-build-budget.md)
 - [Cells that carry no mark, and tunnels that are known to work](tunnel-cells.md)
