@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: RoomShortageTest; ./hollowmere sim scenarios/open/one-hosting-range.json --routers 60 --set floodfill_share=0.25 --crypto stand-in
+    Test: RoomShortageTest, NearlyFullRelaysTest, HostingRangesTest; ./hollowmere sim scenarios/open/one-hosting-range.json --routers 60 --set floodfill_share=0.25 --crypto stand-in
     Found by: a model reviewing 4498513b
 
 **How it showed.** With no fault, 4% to 82% of the messages of 200 simulated routers failed, when two thirds of the relays shared one /16.
@@ -21,8 +21,7 @@
 
 Why one tunnel could not publish was not found. With 800 routers none failed on seed 2, but the p99 was 6.7 s; with 200 it is 2.4 to 6.7 s. With a third of the range cut off for three minutes, 24 and 0 of 30,000 failed, on seeds 11 and 12.
 
-**What is left.**
-- With 60 routers of which a quarter are floodfills, 720 of 3,188 messages failed, some destinations never became ready, and `admission` broke four times.
-- A second pool with no tunnel still accepts messages. It should refuse them with `no_capacity`.
-- Roles do not follow room. With 16 subnets the guards and the far ends already have six each, so moving the bounds further would use up the margin that keeps a relay from being both.
-- The fault search draws no crowded ranges.
+**Then** a relay kept its last quarter for tunnels that are needed, and the fault search drew ranges: see [the decision](../decisions/room-for-tunnels.md). On three new seeds none fails at 200 or 800 routers, also with that cut.
+With 60 routers of which a quarter are floodfills, none fails where the relays span four subnets or more.
+
+**What is left.** Seed 1 of that size has [only three subnets](three-relays.md#three-subnets-however-many-relays), and too little room for any design. Its second pools that have no tunnel still accept messages, and should refuse them with `no_capacity`.
