@@ -2,7 +2,7 @@
 
     Findings: K54, K32
     Status: fixed
-    Test: RebuildStormTest.withAThirdOfTheCpuThatTheyNeedTheyRefuseMoreThanTheyLetTimeOut, SlowRoutersTest, OverloadBreakerTest
+    Test: RebuildStormTest.withAThirdOfTheCpuThatTheyNeedTheyRefuseMoreThanTheyLetTimeOut, SlowRoutersTest, OverloadedRoutersTest
     Found by: a model mending the collapse, at bac96f4a with that cure
 
 **How it showed.** `starved/busy-cores` with no kills, and `cores_left` 0.14 for 120 s, simulated on two seeds: 3,458 and 2,210 messages timed out, and only 42 and 5 were refused.

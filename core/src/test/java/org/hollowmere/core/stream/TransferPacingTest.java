@@ -125,6 +125,19 @@ class TransferPacingTest {
         assertThat(letter.delivered).isTrue();
     }
 
+    /** An idle window opens between reports. Each of a crowd's messages was then accepted, and caught up as a conversation. */
+    @Test
+    void whileReportsKeepComingOnlyOneLongMessageFindsOutTheRate() {
+        reportEvery(8_000, 8_000);
+        for (int i = 0; i < 4; i++) alice.app().sendWhenThereIsRoom(alice.app().connect(bob.address), 70_000);
+
+        reportEvery(8_000, 24_000);
+        assertThat(world.ledger.letters).isEmpty();
+
+        reportEvery(8_000, 56_000);
+        assertThat(world.ledger.letters).isNotEmpty().allMatch(letter -> letter.delivered);
+    }
+
     /** As a mailbox writes to its three hosts. Such a burst used to wait until the reports had ended. */
     @Test
     void aBurstOfLongMessagesAmongManyShortOnesDoesNotStall() {

@@ -39,6 +39,7 @@ final class FakeTunnels implements Tunnels {
     final List<In> ins = new ArrayList<>();
     final List<RouterId> takenForGuards = new ArrayList<>();
     long uplinkContentionMillis;
+    boolean routersOverloaded;
     long timesListed;
 
     private final FakeNetwork world;
@@ -226,7 +227,7 @@ final class FakeTunnels implements Tunnels {
 
     FakeTunnels(FakeNetwork world, FakeDestination destination, Timers timers) {
         this.timers = timers;
-        this.load = new CongestionState(timers);
+        this.load = new CongestionState(timers, () -> 0, () -> routersOverloaded);
         this.world = world;
         this.destination = destination;
         for (int i = 0; i < 2; i++) {

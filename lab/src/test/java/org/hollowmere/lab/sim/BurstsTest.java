@@ -55,7 +55,6 @@ class BurstsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/narrow-line-resets-parallel-downloads.md")
     void parallelDownloadsToANarrowLine() throws Exception {
         run("events.0.from=server", "events.0.to=narrow", "network.lines.1.down_kbit=1000")
                 .assertArrived(4);

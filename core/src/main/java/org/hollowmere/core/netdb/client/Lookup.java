@@ -177,7 +177,7 @@ final class Lookup {
         forgetUnanswered();
 
         boolean crowded = tunnelRpc.isCrowded() || !queue.isEmpty();
-        int count = crowded ? 1 : AT_ONCE + Math.min(rounds / 2, 2);
+        int count = crowded ? 1 : AT_ONCE;
         if (asks == 0 && !crowded && tunnelRpc.hasFailedRecently() && hasCacheNodes() && listener.isFirstContact()) {
             hedges = 1;
             count += hedges;

@@ -24,7 +24,9 @@ final class LookupQueue {
     private static final long REFILL_SPAN_MILLIS = 1_000;
 
     /** One replica often lacks a record that exists. */
-    private static final int MISSES_TO_COME_LAST = 2;
+    private static final int MISSES_OF_A_DENIAL = 2;
+    /** In a small network so may three. From the second miss on, each request is taken to be another. */
+    private static final int MISSES_TO_COME_LAST = 4;
 
     /** How often a shut congestion window is tried. */
     private static final long POLL_MILLIS = 50;
@@ -69,12 +71,13 @@ final class LookupQueue {
         void onAsked() {
             leave();
             unanswered++;
+            if (misses >= MISSES_OF_A_DENIAL) misses = Math.min(misses + 1, MISSES_TO_COME_LAST);
         }
 
         /** A floodfill has answered, without a record that is of use. */
         void onMiss() {
             boolean waits = waiting.remove(this);
-            misses = Math.min(misses + 1, MISSES_TO_COME_LAST);
+            if (misses < MISSES_OF_A_DENIAL) misses++;
             if (waits) waiting.add(this);
         }
     }
@@ -129,7 +132,7 @@ final class LookupQueue {
             next.onTurn.run();
         }
         if (waiting.isEmpty()) return;
-        if (waiting.first().misses < MISSES_TO_COME_LAST) onWaiting.accept(timers.now() - waiting.first().waitingSince);
+        if (waiting.first().misses < MISSES_OF_A_DENIAL) onWaiting.accept(timers.now() - waiting.first().waitingSince);
         serving.after(served == MAX_SERVED_AT_ONCE ? 1 : POLL_MILLIS);
     }
 }

@@ -100,9 +100,6 @@ public final class Publication {
 
     private @Nullable PreKey lastKey;
 
-    /** This round has a new share or effort. Those relieve a jammed destination, so they are never held back. */
-    private boolean hasNewTerms;
-
     private boolean troubled;
     private int turn;
     private int answeredTurn;
@@ -131,7 +128,7 @@ public final class Publication {
     void renew(LeaseSet newest, @Nullable Readers readers) {
         LeaseRecord same = record != null && record.freshness().version() == newest.version() ? record : null;
         if (same == null) conflicts = new PathConflicts();
-        hasNewTerms = lastKey != null && !lastKey.hasTermsOf(newest.preKey());
+        boolean hasNewTerms = lastKey != null && !lastKey.hasTermsOf(newest.preKey());
         lastKey = newest.preKey();
         byte[] ciphertext = same != null ? same.ciphertext() : encrypt(newest, readers);
         // Rounded down to a second, to hide this router's clock offset. Rounding down only shortens the validity.
@@ -142,6 +139,13 @@ public final class Publication {
         chooseReplicas(record.freshness().key());
         turn++;
         List<Replica> due = due(newest.version());
+        // Jammed tunnels take only a quorum, and the rest are due again in the next round. But a new share or effort
+        // relieves them.
+        if (tunnelRpc.isJammed() && !hasNewTerms)
+            due = due.stream()
+                    .sorted(Comparator.comparingLong(replica -> replica.sentAt))
+                    .limit(ACKS_NEEDED)
+                    .toList();
         // One acknowledgement a round tests the tunnels. A dead or empty replica is detected by a NACK. After a
         // timeout, a second acknowledgement distinguishes a failed replica from a failed tunnel.
         List<Replica> askedForAck = due.stream()
@@ -237,7 +241,6 @@ public final class Publication {
             replica.suspected = true;
             return;
         }
-        if (!hasNewTerms && !tunnelRpc.mayAsk()) return; // It is due again in the next round.
         long version = current.freshness().version();
         boolean whole = replica.sentVersion != version && (!replica.suspected || replica.recordResent);
         boolean wantsReply = wantsAck || replica.suspected || replica.ackedVersion != version;

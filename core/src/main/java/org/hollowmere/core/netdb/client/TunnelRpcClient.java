@@ -8,7 +8,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.CongestionWindow;
-import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.NetDbReply;
@@ -50,7 +49,6 @@ public final class TunnelRpcClient {
     private final Tunnels tunnels;
     private final Set<Contact> cardsToAvoid;
     private final RpcTimeout margin = new RpcTimeout();
-    private final TokenBucket congestedRequests;
     private final ExpiringMap<Long, Awaited> awaited;
 
     /**
@@ -64,7 +62,6 @@ public final class TunnelRpcClient {
         this.cardsToAvoid = cardsToAvoid;
         this.env = env;
         this.tunnels = tunnels;
-        congestedRequests = new TokenBucket(env.timers(), 1, 3);
         awaited = new ExpiringMap<>(env.timers(), 15_000, 4096);
         silent = new ExpiringMap<>(env.timers(), 30_000, 32);
     }
@@ -163,9 +160,9 @@ public final class TunnelRpcClient {
         return tunnels.load().hasFailedRecently();
     }
 
-    /** While all outbound tunnels have long queues, allows only a trickle of a publication's requests. */
-    boolean mayAsk() {
-        return !tunnels.outbound().stream().allMatch(Tunnel.Outbound::isJammed) || congestedRequests.take();
+    /** Whether all outbound tunnels have long queues. */
+    boolean isJammed() {
+        return tunnels.outbound().stream().allMatch(Tunnel.Outbound::isJammed);
     }
 
     /** Whether a lookup may send a request now: some tunnel's window for lookups has room. */

@@ -13,10 +13,10 @@ import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
-import org.hollowmere.core.stream.send.LookupPacer;
 import org.hollowmere.core.stream.send.StreamSender;
 import org.hollowmere.core.stream.wire.Cloves;
 import org.hollowmere.core.stream.wire.Cloves.End;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -114,7 +114,7 @@ final class SlotRace {
     }
 
     long nextTimeout() {
-        long next = env.sooner(newSlots.lookups.nextTimeout(), nextTryAt);
+        long next = env.sooner(Timers.NEVER, nextTryAt);
         for (Attempt attempt : attempts) next = Math.min(next, attempt.nextTimeout());
         return next;
     }
@@ -135,6 +135,8 @@ final class SlotRace {
 
     void stop() {
         over = true;
+        newSlots.lookups.leave();
+        for (Attempt attempt : attempts) attempt.lookups.leave();
         attempts.forEach(Attempt::hangUp);
     }
 
@@ -163,13 +165,13 @@ final class SlotRace {
         static final long ANY_VERSION = 0;
         static final long NOT_FROM_CACHE = Long.MAX_VALUE;
 
-        final LookupPacer lookups = new LookupPacer(env, context.resolver(), context.scheduler());
+        final PeerSearches.Caller lookups = context.searches().callerFor(this);
         private boolean asked;
 
         /** The first takes nothing of the retry budget, which the streams on a dead slot may have spent. */
         final void ask(long newerThan) {
-            if (asked) lookups.ask(host.peer(), newerThan, true, false, this);
-            else lookups.askNow(host.peer(), newerThan, this);
+            if (asked) lookups.ask(host.peer(), newerThan, PeerSearches.Need.MESSAGE);
+            else lookups.askNow(host.peer(), newerThan);
             asked = true;
         }
 
@@ -192,7 +194,7 @@ final class SlotRace {
         public void onFound(LeaseSet found) {
             SlotRace.this.learn(found);
             onLapsed();
-            context.streamTable().onFound(host.peer(), found);
+            context.onFound(host.peer(), found);
         }
 
         @Override
@@ -270,12 +272,12 @@ final class SlotRace {
             if (sender != null) sender.advance();
             if (sender == null || sender.wantsLookup()) ask(version);
             if (sender != null && sender.takeRecheck()) {
-                lookups.askNow(host.peer(), sender.isBarred() ? version : ANY_VERSION, this);
+                lookups.askNow(host.peer(), sender.isBarred() ? version : ANY_VERSION);
             }
         }
 
         long nextTimeout() {
-            long next = env.sooner(lookups.nextTimeout(), awaitedUntil);
+            long next = env.sooner(Timers.NEVER, awaitedUntil);
             return sender == null ? next : Math.min(next, Math.min(sender.nextTimeout(), sender.givesUpAt()));
         }
 

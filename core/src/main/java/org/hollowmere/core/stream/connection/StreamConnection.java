@@ -26,7 +26,6 @@ import org.hollowmere.core.stream.receive.ReceiveBuffer.Fate;
 import org.hollowmere.core.stream.schedule.Admission;
 import org.hollowmere.core.stream.schedule.Backlog;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
-import org.hollowmere.core.stream.send.LookupPacer;
 import org.hollowmere.core.stream.send.SendBuffer;
 import org.hollowmere.core.stream.send.StreamSender;
 import org.hollowmere.core.stream.wire.Cloves;
@@ -75,7 +74,7 @@ final class StreamConnection
     private final SendBuffer sendBuffer;
     private final ReceiveBuffer receiveBuffer;
     private final PathConflicts conflicts = new PathConflicts();
-    private final LookupPacer lookups;
+    private final PeerSearches.Caller lookups;
 
     private final Timer timer;
     private final OpenStreams.Entry entry;
@@ -123,7 +122,7 @@ final class StreamConnection
                 context.receiveBudget().loans(),
                 accepted);
         this.receiveBuffer = new ReceiveBuffer(context.receiveBudget(), peer, () -> abort(Reason.PEER_FULL));
-        this.lookups = new LookupPacer(env, context.resolver(), context.scheduler());
+        this.lookups = context.searches().callerFor(this);
         this.admission = openAccount(peer, accepted);
         this.timer = env.timers().timer(this::advance);
         this.began = env.now();
@@ -327,18 +326,7 @@ final class StreamConnection
         lookups.onAnswer();
         if (ended) repeatEndTo(found);
         learn(found);
-        context.streamTable().onFound(peer, found);
-    }
-
-    void onFoundByAnother(LeaseSet found) {
-        if (ended || !lookups.isPutOff()) return;
-        boolean isOurs = invitation == null || invitation.readerSecret().equals(found.readerSecret());
-        if (isOurs && found.version() > version) learn(found);
-        else awaitLookup();
-    }
-
-    private void awaitLookup() {
-        context.streamTable().awaitLookup(this, version);
+        context.onFound(peer, found);
     }
 
     boolean hasSession() {
@@ -668,13 +656,19 @@ final class StreamConnection
         if (ended) return;
         if (streamSender != null) streamSender.advance();
         if (streamSender == null ? race == null && !sendBuffer.isEmpty() : streamSender.wantsLookup()) {
-            lookups.ask(peer, version, !sendBuffer.isEmpty(), streamSender != null && streamSender.owesLeases(), this);
-            if (lookups.isPutOff()) awaitLookup();
+            lookups.ask(peer, version, lookupNeed());
         }
         if (streamSender != null && streamSender.takeRecheck()) {
-            lookups.askNow(peer, streamSender.isBarred() ? version : NO_VERSION, this);
+            lookups.askNow(peer, streamSender.isBarred() ? version : NO_VERSION);
         }
         rearm();
+    }
+
+    private PeerSearches.Need lookupNeed() {
+        if (!sendBuffer.isEmpty()) return PeerSearches.Need.MESSAGE;
+        return streamSender != null && streamSender.owesLeases()
+                ? PeerSearches.Need.OWED_LEASES
+                : PeerSearches.Need.KEEPALIVE;
     }
 
     /** Gives the application each whole message in order, unless its sender may already have reported it failed. */
@@ -726,7 +720,7 @@ final class StreamConnection
     }
 
     private long nextTimeout() {
-        long nextTimeout = Math.min(givesUpAt(), race == null ? lookups.nextTimeout() : race.nextTimeout());
+        long nextTimeout = Math.min(givesUpAt(), race == null ? Timers.NEVER : race.nextTimeout());
         nextTimeout = env.sooner(nextTimeout, sendBuffer.lookAgainAt());
         if (awaitsSlot()) nextTimeout = env.sooner(nextTimeout, slotCheckAt);
         return Math.min(nextTimeout, streamSender == null ? Timers.NEVER : streamSender.nextTimeout());
@@ -741,6 +735,7 @@ final class StreamConnection
         List<SendBuffer.Failure> failures = sendBuffer.failAll(neverHandedOver);
         receiveBuffer.clear(env.now());
         entry.remove();
+        lookups.leave();
         context.streamTable().onEnded(this);
         context.sendBudget().onEnded(this);
         admission.close();
@@ -790,7 +785,7 @@ final class StreamConnection
         // No outcome waits for it, so it takes nothing from messages.
         if (env.load().wasCongested() || context.scheduler().areAcksQueuing()) return;
         streamSender.repeatEnd();
-        if (endRepeats > 1) lookups.askNow(peer, Math.max(version, 0), this);
+        if (endRepeats > 1) lookups.askNow(peer, Math.max(version, 0));
     }
 
     private void repeatEndTo(LeaseSet found) {

@@ -1,7 +1,8 @@
 package org.hollowmere.core.stream.connection;
 
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.SessionManager;
-import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.StreamListener;
 import org.hollowmere.core.stream.memory.ReceiveBudget;
 import org.hollowmere.core.stream.memory.SendBudget;
@@ -13,10 +14,17 @@ import org.hollowmere.core.stream.schedule.StreamEnvironment;
 record StreamContext(
         StreamEnvironment env,
         SessionManager sessions,
-        Resolver resolver,
+        PeerSearches searches,
         StreamListener listener,
         SendScheduler scheduler,
         StreamTable streamTable,
         Admission admission,
         SendBudget sendBudget,
-        ReceiveBudget receiveBudget) {}
+        ReceiveBudget receiveBudget) {
+
+    /** Shares what one stream's lookup has found with the peer's others. */
+    void onFound(Address peer, LeaseSet found) {
+        searches.onFound(peer, found);
+        streamTable.onFound(peer, found);
+    }
+}

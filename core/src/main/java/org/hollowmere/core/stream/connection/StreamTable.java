@@ -31,8 +31,6 @@ final class StreamTable {
     private final ExpiringMap<Router, Found> lastFound;
     private final ExpiringMap<Address, SlotRotation> rotations;
 
-    private final LookupWaiters awaitingLookup = new LookupWaiters();
-
     /** Apart from the application's own, which strangers therefore cannot push out. */
     final AcceptedPlaces acceptedPlaces;
 
@@ -72,13 +70,8 @@ final class StreamTable {
         open.onTunnelsChanged();
     }
 
-    void awaitLookup(StreamConnection stream, long version) {
-        awaitingLookup.add(stream, version);
-    }
-
-    /** Passes what one stream has found to those that wait to ask. A restart is told to all, so that none need time out. */
+    /** A restart is told to all streams, so that none need time out. */
     void onFound(Address peer, LeaseSet found) {
-        awaitingLookup.takeOlderThan(peer, found.version()).forEach(stream -> stream.onFoundByAnother(found));
         var router = new Router(peer, found.slot().number());
         Found before = lastFound.get(router);
         lastFound.put(router, new Found(found.incarnation(), found.leases()));
@@ -104,7 +97,6 @@ final class StreamTable {
     }
 
     void onEnded(StreamConnection stream) {
-        awaitingLookup.remove(stream);
         acceptedPlaces.cancelNotice(stream);
         lingering.add(stream);
     }

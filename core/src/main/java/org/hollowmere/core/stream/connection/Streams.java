@@ -1,6 +1,11 @@
 package org.hollowmere.core.stream.connection;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.CryptoWorkers;
 import org.hollowmere.core.crypto.Seed;
@@ -30,7 +35,12 @@ import org.jspecify.annotations.Nullable;
 
 /** All the streams of one incarnation of one destination. */
 public final class Streams implements Tunnels.Listener {
+    private record NackFor(long target, Nack nack) {}
+
     private final StreamContext context;
+    /** Those of this turn, with the longest wait that each has stated. */
+    private final Map<NackFor, Long> nacks = new LinkedHashMap<>(0);
+
     private boolean refusesNew;
     private final Timer review;
     private boolean closed;
@@ -54,7 +64,7 @@ public final class Streams implements Tunnels.Listener {
         this.context = new StreamContext(
                 streamEnv,
                 sessions,
-                resolver,
+                new PeerSearches(timers, resolver, scheduler),
                 listener,
                 scheduler,
                 new StreamTable(streamEnv, memory),
@@ -133,7 +143,8 @@ public final class Streams implements Tunnels.Listener {
 
     @Override
     public void onNack(long target, Nack nack, long waitMillis) {
-        context.env().timers().defer(() -> context.scheduler().onNack(target, nack, waitMillis));
+        if (nacks.isEmpty()) context.env().timers().defer(this::passOnNacks);
+        nacks.merge(new NackFor(target, nack), waitMillis, Math::max);
     }
 
     @Override
@@ -144,6 +155,13 @@ public final class Streams implements Tunnels.Listener {
     @Override
     public void onRoom() {
         context.scheduler().resume();
+    }
+
+    /** Each NACK may concern a thousand streams, and a burst brings hundreds of the same. */
+    private void passOnNacks() {
+        List.copyOf(nacks.keySet())
+                .forEach(
+                        each -> context.scheduler().onNack(each.target, each.nack, requireNonNull(nacks.remove(each))));
     }
 
     /** Simultaneous changes share a pass. */

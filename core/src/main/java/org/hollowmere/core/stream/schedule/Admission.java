@@ -10,11 +10,13 @@ import java.util.Map;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.stream.Bottleneck;
+import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.stream.wire.Fragment;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.OutcomeDeadline;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.client.Lane;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,11 @@ public final class Admission {
     /** Half of the time within which a message must have an outcome. */
     private static final long REFUSE_AFTER_MILLIS = 30_000;
 
+    /** A message, its lookup and a few retries are in time while round trips are shorter. */
+    private static final long PROMPT_MILLIS = 3_000;
+    /** Where no rate is known, a message that has waited so long may find one out, alone. Most overloads end sooner if all hold back. */
+    private static final long TRIAL_AFTER_MILLIS = 25_000;
+
     private static final long REVIEW_MILLIS = 100;
 
     /** A review visits every stream that waits, so among thousands they come more rarely. */
@@ -78,6 +85,9 @@ public final class Admission {
         /** Since when a short message has waited. A long one is never refused here, since a shorter may follow it. */
         private long waitingSince = Timers.NEVER;
 
+        /** The same for any message. */
+        private long heldSince = Timers.NEVER;
+
         private boolean askedAgain;
 
         private Account(Address peer, boolean started, Runnable offerRoom, Runnable refuse) {
@@ -90,13 +100,16 @@ public final class Admission {
         /** If false, the stream is called back. */
         public boolean admits(int messageBytes) {
             boolean isTransfer = laneOf(messageBytes, unsent, messageBytes) == Lane.TRANSFERS;
-            Bottleneck obstacle = isTransfer ? obstacleToTransfer(messageBytes) : obstacleToConversation(messageBytes);
+            Bottleneck obstacle = scheduler.lacksTunnels()
+                    ? Bottleneck.RELAYS
+                    : isTransfer ? obstacleToTransfer(messageBytes) : obstacleToConversation(messageBytes);
             if (obstacle == null) {
                 waitingSince = Timers.NEVER;
                 return true;
             }
             scheduler.onHeldBack(obstacle);
             askedAgain = true;
+            heldSince = Math.min(heldSince, timers.now());
             if (!isTransfer) waitingSince = Math.min(waitingSince, timers.now());
             waiting.add(this);
             review.noLaterThan(timers.now() + Math.max(REVIEW_MILLIS, waiting.size() / REVIEWED_PER_MILLI));
@@ -104,7 +117,7 @@ public final class Admission {
         }
 
         public void onAccepted(int messageBytes) {
-            breaker.onAccepted();
+            heldSince = Timers.NEVER;
             if (equals(nextTransfer)) nextTransferUntil = Long.MIN_VALUE;
             if (isPage(messageBytes)) pages.add(messageBytes, timers.now());
             boolean isShort = messageBytes <= SendScheduler.QUANTUM;
@@ -144,7 +157,7 @@ public final class Admission {
 
         /** The stream now has so much to send, and goes on with a message of that size. */
         public void update(int messageBytes, int unsentBytes, Backlog.Part next) {
-            update(messageBytes, unsentBytes, next, part.cost() - next.cost());
+            update(messageBytes, unsentBytes, next, part.bytes() - next.bytes());
         }
 
         private void update(int messageBytes, int unsentBytes, Backlog.Part next, int arrived) {
@@ -156,13 +169,14 @@ public final class Admission {
             if (unsent > 0) lane = laneFor(messageBytes);
             part = next;
             backlog(lane).add(peer, part);
+            scheduler.setTransferring(transfers.inTransit() > 0);
             if (moved) allowances.onChange(peer, costTo(peer), arrived);
             if (moved && mayGoOn && lane == Lane.CONVERSATIONS) talking.put(peer, this);
         }
 
         /** One of the peer's several routers has answered, and the stream goes on under another account. */
         public void closeAnswered() {
-            update(0, 0, Backlog.Part.NONE, Math.min(part.cost(), Backlog.OPENING_COST));
+            update(0, 0, Backlog.Part.NONE, Math.min(part.bytes(), OPENING_BYTES + CellFormat.MAX_DATAGRAM));
             close();
         }
 
@@ -185,6 +199,14 @@ public final class Admission {
             if (!allowances.admits(peer, conversations.costTo(peer), messageBytes)) return Bottleneck.PEER;
             if (beyondATurn == 0 && isReservationFree()) return null;
             return fitsOwnTunnels(forPeer, beyondATurn) ? null : scheduler.ownBottleneck();
+        }
+
+        private boolean isShutOut() {
+            return isRateUnknown() && !(conversations.inTransit() == 0 && isTrial());
+        }
+
+        private boolean isTrial() {
+            return transfers.inTransit() == 0 && heldSince <= timers.now() - TRIAL_AFTER_MILLIS;
         }
 
         private boolean fitsOwnTunnels(int forPeer, int beyondATurn) {
@@ -227,7 +249,10 @@ public final class Admission {
             long placeKeptUntil = timers.now() + AHEAD_MILLIS / 2;
             if (!allowances.admitsInTurn(peer, costTo(peer), messageBytes, this, placeKeptUntil))
                 return Bottleneck.PEER;
+            if (startsInACrowd() && transfers.inTransit() > 0) return scheduler.ownBottleneck();
             double rate = Math.min(scheduler.bytesPerSecond(Lane.TRANSFERS), scheduler.mostPerSecond());
+            // Once accepted, it would catch up at the cost of conversations.
+            if (scheduler.doQueuesPersist() && !isTrial()) rate = Math.min(rate, scheduler.provenForTransfers());
             boolean isOthersTurn = timers.now() < nextTransferUntil && !equals(nextTransfer);
             if (isOthersTurn || !fits(unsent, rate, AHEAD_MILLIS)) return scheduler.ownBottleneck();
             // A message that would be alone finds out what an idle line carries.
@@ -250,7 +275,6 @@ public final class Admission {
     private final Timers timers;
     private final SendScheduler scheduler;
     private final StarvationGuard starvation;
-    private final OverloadBreaker breaker;
     private final PeerAllowances allowances;
     private final Timer review;
     private final Backlog conversations = new Backlog();
@@ -268,6 +292,10 @@ public final class Admission {
 
     private long nextTransferUntil = Long.MIN_VALUE;
     private long startedAt = Long.MIN_VALUE;
+    private long newcomerUntil;
+    private boolean sawBusyLine;
+    /** When something last arrived though routers were overloaded. */
+    private long provenAt = Long.MIN_VALUE;
 
     /** When a page last counted as a transfer. A new destination has yet to show that it sends only a few. */
     private long manyPagesAt;
@@ -279,8 +307,8 @@ public final class Admission {
         this.timers = timers;
         this.scheduler = scheduler;
         this.manyPagesAt = timers.now();
+        this.newcomerUntil = timers.now() + TRANSFER_SPAN_MILLIS;
         this.starvation = new StarvationGuard(timers);
-        this.breaker = new OverloadBreaker(timers, scheduler::areRoutersOverloaded);
         this.allowances = new PeerAllowances(timers, scheduler::firstBytesToPeer);
         this.talking = new ExpiringMap<>(timers, PAUSE_MILLIS, SendScheduler.MAX_PEERS);
         this.review = timers.timer(this::review);
@@ -301,7 +329,8 @@ public final class Admission {
     /** A peer has acknowledged a fragment. */
     public void onArrived(Address peer) {
         starvation.onAnswered(peer);
-        breaker.onArrived(scheduler.roundTrips().millis());
+        newcomerUntil = Long.MIN_VALUE;
+        if (scheduler.areRoutersOverloaded()) provenAt = timers.now();
         arrivedAt = timers.now();
     }
 
@@ -314,8 +343,22 @@ public final class Admission {
         return waiting.size();
     }
 
-    private boolean isShutOut() {
-        return !breaker.admits(conversations.inTransit() == 0 ? 0 : timers.now() - arrivedAt);
+    /**
+     * Nobody reports the queue for a processor, so while routers are overloaded no window shows a rate. Only this destination's own
+     * messages do, if they are arriving promptly all the same.
+     */
+    private boolean isRateUnknown() {
+        if (!scheduler.areRoutersOverloaded()) return false;
+        long silentMillis = conversations.inTransit() == 0 ? 0 : timers.now() - arrivedAt;
+        return timers.now() >= provenAt + Stream.OUTCOME_WITHIN_MILLIS
+                || Math.max(scheduler.roundTrips().millis(), silentMillis) >= PROMPT_MILLIS;
+    }
+
+    /** A new destination has sent too little to meet a queue. If its line is busy, it finds its rate with one transfer. */
+    private boolean startsInACrowd() {
+        if (timers.now() >= newcomerUntil) return false;
+        sawBusyLine |= scheduler.isLineBusy();
+        return sawBusyLine;
     }
 
     /** Relays carry what they have reserved, whatever they report. One tunnel's is for messages, and the other's for all else. */
@@ -351,7 +394,7 @@ public final class Admission {
         if (excess <= 0) return false;
         return excess > TRANSFER_BYTES
                 || (timers.now() < manyPagesAt + TRANSFER_SPAN_MILLIS
-                        && Double.isFinite(scheduler.bytesPerSecond(Lane.TRANSFERS)));
+                        && (scheduler.doQueuesPersist() || Double.isFinite(scheduler.bytesPerSecond(Lane.TRANSFERS))));
     }
 
     /** Whether it is longer than a turn, and yet a conversation unless there are many like it. */

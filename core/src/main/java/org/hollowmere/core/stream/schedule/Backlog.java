@@ -24,9 +24,14 @@ public final class Backlog {
         int cost() {
             return inTransit == 0 ? 0 : inTransit + (opening ? OPENING_COST : CellFormat.MAX_DATAGRAM);
         }
+
+        /** The same if nothing is sent twice. A rate is measured by this, or new streams would make their path seem faster. */
+        int bytes() {
+            return inTransit == 0 ? 0 : inTransit + CellFormat.MAX_DATAGRAM;
+        }
     }
 
-    static final int OPENING_COST = 8 * CellFormat.MAX_DATAGRAM;
+    private static final int OPENING_COST = 8 * CellFormat.MAX_DATAGRAM;
 
     private final Map<Address, Integer> inTransitByPeer = new HashMap<>(2);
     private final Map<Address, Integer> costByPeer = new HashMap<>(2);

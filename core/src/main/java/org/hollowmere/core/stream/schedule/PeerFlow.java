@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.hollowmere.core.flow.CongestionWindow;
-import org.hollowmere.core.flow.RetryBudget;
+import org.hollowmere.core.flow.DeliveryWindow;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timers;
@@ -48,10 +48,8 @@ public final class PeerFlow {
         }
     }
 
-    /** So that a few streams try for all, while the peer is silent. */
-    public final RetryBudget retries;
-
-    public final RetryQueue retryQueue;
+    public final RetryQueue retries;
+    public final DeliveryWindow window;
 
     private final Timers timers;
     private final StreamRtt roundTrips;
@@ -62,16 +60,16 @@ public final class PeerFlow {
     private final LinkedHashMap<Long, Gateway> gateways = new LinkedHashMap<>(2);
 
     private long arrivedAt = Long.MIN_VALUE;
+    private long openedAt = Long.MIN_VALUE;
     private long restUntil = Long.MIN_VALUE;
     private long overflowedAt = Long.MIN_VALUE;
-    private long lookupTurnAt = Long.MIN_VALUE;
 
     PeerFlow(Timers timers, StreamRtt roundTrips, Consumer<ReadyQueue> onSendable) {
         this.timers = timers;
         this.roundTrips = roundTrips;
         this.onSendable = onSendable;
-        this.retries = new RetryBudget(timers);
-        this.retryQueue = new RetryQueue(timers);
+        this.retries = new RetryQueue(timers);
+        this.window = new DeliveryWindow(timers, this::onRoom);
     }
 
     public ReadyQueue queue(Lane lane) {
@@ -106,7 +104,7 @@ public final class PeerFlow {
 
     public void onArrived(Lease lease) {
         arrivedAt = timers.now();
-        retryQueue.onAnswered();
+        retries.onAnswered();
         Gateway gateway = gateways.get(lease.id());
         if (gateway != null) gateway.goneUntil = Long.MIN_VALUE;
     }
@@ -147,6 +145,15 @@ public final class PeerFlow {
         if (timers.now() < restUntil) for (Gateway gateway : gateways.values()) gateway.window.holdUntil(restUntil);
     }
 
+    public void onOpened() {
+        openedAt = timers.now();
+    }
+
+    /** When the peer last answered a session init of ours. */
+    public long openedAt() {
+        return openedAt;
+    }
+
     public boolean isBusy() {
         return Double.isFinite(bytesPerSecond());
     }
@@ -159,17 +166,6 @@ public final class PeerFlow {
     /** Whether a transfer to this peer is filling its gateways. Its window overflows them every few round trips. */
     public boolean isOverflowing() {
         return timers.now() < overflowedAt + OVERFLOW_MEMORY_MILLIS;
-    }
-
-    /** Allows an occasional lookup of this peer even when the retry budget is empty. */
-    public boolean takeLookupTurn() {
-        if (timers.now() < lookupTurnAt) return false;
-        lookupTurnAt = timers.now() + RestartTimers.MAX_LOOKUP_PAUSE;
-        return true;
-    }
-
-    public long lookupTurnAt() {
-        return lookupTurnAt;
     }
 
     /** It starts at what a gateway can hold. A gateway reserves nothing for one sender, and a crowd's least rates add up. */

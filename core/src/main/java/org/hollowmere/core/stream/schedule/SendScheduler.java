@@ -8,9 +8,11 @@ import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.flow.FairQueue;
 import org.hollowmere.core.flow.RateMeter;
+import org.hollowmere.core.flow.ServiceRate;
 import org.hollowmere.core.stream.Bottleneck;
 import org.hollowmere.core.stream.schedule.Sender.Progress;
 import org.hollowmere.core.time.ExpiringMap;
+import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.client.Lane;
@@ -45,7 +47,13 @@ public final class SendScheduler {
     /** What messages get of a line of 128 kbit/s. */
     private static final double UNKNOWN_LINE_PER_SECOND = 8_000;
 
+    /** What lookups, publications and keepalives take of a line, however narrow it is. */
+    private static final double UPKEEP_PER_SECOND = 3_000;
+
     static final int MAX_PEERS = 1024;
+    /** Nothing announces that the line has become idle. */
+    private static final long IDLE_CHECK_MILLIS = 250;
+
     private static final int MAX_RECENT_SENDS = 1024;
     private static final int MAX_PASSED_OVER = 64;
 
@@ -76,6 +84,8 @@ public final class SendScheduler {
     private final FairQueue.Flow<Traffic> conversationClass = new FairQueue.Flow<>(Traffic.CONVERSATIONS);
     private final FairQueue.Flow<Traffic> transferClass = new FairQueue.Flow<>(Traffic.TRANSFERS);
     private final RateMeter shortMessages = new RateMeter(Admission.TRANSFER_SPAN_MILLIS);
+    private final ServiceRate transferRate = new ServiceRate();
+    private final Timer idleCheck;
     private int bytesInTurn;
     private long answeringSince;
     private boolean scheduled;
@@ -87,6 +97,7 @@ public final class SendScheduler {
         this.peers = new ExpiringMap<>(env.timers(), PEER_LIFETIME_MILLIS, MAX_PEERS);
         this.conversations = new LaneQueue(env.timers());
         this.transfers = new LaneQueue(env.timers());
+        this.idleCheck = env.timers().timer(this::resume);
         this.late = new LateTransfers(env.timers());
         this.classes = new FairQueue<>(env.timers(), CellFormat.MAX_DATAGRAM);
     }
@@ -168,8 +179,7 @@ public final class SendScheduler {
      */
     private void weighTransfers() {
         long queueMillis = env.tunnels().uplinkContentionMillis();
-        double least =
-                Math.max(shortMessages.perSecond(env.now()), env.tunnels().idleBytesPerSecond());
+        double least = leastForTransfers();
         List<Tunnel.Outbound> tunnels = env.tunnels().outbound();
         for (Tunnel.Outbound tunnel : tunnels) {
             CongestionWindow window = tunnel.window(Lane.TRANSFERS);
@@ -178,17 +188,36 @@ public final class SendScheduler {
         }
     }
 
+    /** On a narrow line our own queue shuts the windows for seconds, and the line would stand idle meanwhile. */
+    private void openToAnIdleLine() {
+        List<Tunnel.Outbound> tunnels = env.tunnels().outbound();
+        double idle = env.tunnels().idleBytesPerSecond();
+        for (Tunnel.Outbound tunnel : tunnels) tunnel.window(Lane.CONVERSATIONS).carryAtLeast(idle / tunnels.size());
+    }
+
+    private double leastForTransfers() {
+        return Math.max(shortMessages.perSecond(env.now()), env.tunnels().idleBytesPerSecond());
+    }
+
     /** What the lane has sent while it had a queue. Two of the smallest tunnels reserve a datagram a second. */
     private double measuredPerSecond(Lane lane) {
         return Math.max(lane(lane).bytesPerSecond(), CellFormat.MAX_DATAGRAM);
     }
 
-    /** The rate by which a queue may grow: what the lane has just sent, or after a pause what the line is known to carry. */
+    /**
+     * The rate by which a queue may grow: what the line is known to carry, or what the lane has just sent if that is less. A
+     * wide tunnel takes seconds of a narrow line at once, so the lane's own rate can be far too high.
+     */
     double knownPerSecond(Lane lane) {
+        double ofLine =
+                Math.max(PAYLOAD_SHARE * env.tunnels().line().known() - UPKEEP_PER_SECOND, UNKNOWN_LINE_PER_SECOND);
         double measured = measuredPerSecond(lane);
-        if (Double.isFinite(measured)) return Math.min(measured, mostPerSecond());
-        return Math.min(
-                Math.max(PAYLOAD_SHARE * env.tunnels().line().known(), UNKNOWN_LINE_PER_SECOND), mostPerSecond());
+        // An estimate that no backlog has tested can be nearly twice too high.
+        if (lane == Lane.TRANSFERS
+                && Double.isInfinite(measured)
+                && env.tunnels().line().known() < env.tunnels().line().limit())
+            ofLine = Math.max(ofLine / 2, UNKNOWN_LINE_PER_SECOND);
+        return Math.min(Math.min(ofLine, measured), mostPerSecond());
     }
 
     int firstBytesToPeer() {
@@ -230,6 +259,33 @@ public final class SendScheduler {
 
     boolean areLookupsQueuing() {
         return env.load().areLookupsQueuing();
+    }
+
+    /** A destination whose first builds are under way is about to get some, and does not count. */
+    boolean lacksTunnels() {
+        return env.tunnels().isStarved();
+    }
+
+    boolean isLineBusy() {
+        return env.tunnels().isUplinkBacklogged();
+    }
+
+    boolean doQueuesPersist() {
+        return env.load().doQueuesPersist();
+    }
+
+    void setTransferring(boolean transferring) {
+        if (transferring != transferRate.isBusy()) transferRate.setBusy(transferring, env.now());
+    }
+
+    /** They went in the window for transfers, and did not catch up in another. */
+    public void onTransferSent(int bytes) {
+        transferRate.onServed(bytes, env.now());
+    }
+
+    /** What transfers have got by giving way, when there last were any. */
+    double provenForTransfers() {
+        return Math.max(transferRate.within(1_000, env.now()), leastForTransfers());
     }
 
     boolean isCongested() {
@@ -300,6 +356,7 @@ public final class SendScheduler {
     /** Returns whether it stopped only to end the router's turn. */
     private boolean sendWhileThereIsRoom() {
         if (transfers.hasCandidate()) weighTransfers();
+        if (transfers.hasCandidate() || conversations.hasCandidate()) openToAnIdleLine();
         List<Sender> urgentPassedOver = new ArrayList<>(0);
         List<Sender> answersPassedOver = new ArrayList<>(0);
         int turnsLeft = MAX_TURNS_AT_ONCE;
@@ -327,6 +384,8 @@ public final class SendScheduler {
         conversations.endRound();
         transfers.endRound();
         late.endRound();
+        if (transfers.hasCandidate() || conversations.hasCandidate())
+            idleCheck.noLaterThan(env.now() + IDLE_CHECK_MILLIS);
         return turnsLeft == 0;
     }
 

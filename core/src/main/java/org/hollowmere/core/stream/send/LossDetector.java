@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.flow.CongestionWindow.Flight;
+import org.hollowmere.core.flow.DeliveryWindow;
 import org.hollowmere.core.stream.schedule.PeerFlow;
 import org.hollowmere.core.stream.schedule.SendScheduler;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
@@ -58,6 +59,8 @@ final class LossDetector {
 
         /** Its parts of the windows of its tunnel and its lease. */
         List<Flight> flights = List.of();
+
+        DeliveryWindow.@Nullable Flight toPeer;
 
         Sent(int counter, Route route, long at, int round, List<Slice> slices, boolean awaited) {
             this.counter = counter;
@@ -177,7 +180,6 @@ final class LossDetector {
         slices.forEach(sendBuffer::onSent);
         if (!wantsAnswer) return;
         awaited++;
-        if (timeouts == 0 && !slices.isEmpty()) peer.get().retries.onFirstTry();
         route.inFlight++;
         checkAt = Math.min(checkAt, overdueAt(datagram, env.load().queueDelayMillis()));
     }
@@ -200,7 +202,9 @@ final class LossDetector {
             if (datagram == patientReply) patientReply = null;
             routes.onWorked(datagram.route);
             datagram.flights.forEach(Flight::onAcknowledged);
-            if (!datagram.flights.isEmpty()) peer.get().onArrived(datagram.route.lease);
+            if (datagram.toPeer == null) continue;
+            datagram.toPeer.onAcknowledged();
+            peer.get().onArrived(datagram.route.lease);
         }
         if (answered) {
             timeouts = 0;
@@ -264,6 +268,7 @@ final class LossDetector {
         assert last.awaited;
         CongestionWindow atPeer = peer.get().windowAt(last.route.lease);
         last.flights = List.of(last.route.tunnel.window(lane).onSent(bytes), atPeer.onSent(bytes));
+        last.toPeer = peer.get().window.onSent(bytes);
         // The other streams have measured the gateway's queue, which this one may not have met yet.
         if (atPeer.isReduced()) last.route.roundTrip = Math.max(last.route.roundTrip, (int) atPeer.roundTripMillis());
     }
@@ -293,7 +298,7 @@ final class LossDetector {
     /** False if the retry was postponed for lack of retry budget. */
     private boolean onTimeout(Sent datagram, long queueDelay) {
         if (datagram.round == round) {
-            if (!overBudget && !peer.get().retries.takeRetry()) {
+            if (!overBudget && !peer.get().retries.take()) {
                 overBudget = true;
                 if (env.now() < overdueAt(datagram, queueDelay)) return false;
             }
@@ -301,6 +306,8 @@ final class LossDetector {
             round++;
             timeouts++;
         }
+        // A few datagrams were more likely dropped, as session inits are at a full peer.
+        if (datagram.toPeer != null && awaited > HedgingPolicy.FEW_DATAGRAMS) datagram.toPeer.onTimeout();
         routes.onSilent(datagram.route);
         peer.get().retries.spend((datagram.route.inFlight - 1) / DATAGRAMS_PER_RETRY);
         giveUpOn(datagram.route::equals);
@@ -387,6 +394,7 @@ final class LossDetector {
         assert awaited > 0 && datagram.route.inFlight > 0;
         datagram.awaited = false;
         datagram.flights.forEach(Flight::release);
+        if (datagram.toPeer != null) datagram.toPeer.release();
         datagram.route.inFlight--;
         if (--awaited == 0) checkAt = Timers.NEVER;
     }

@@ -265,7 +265,7 @@ final class RouteSelector {
                     bestTunnel = null;
                     obstacle = Obstacle.WINDOW;
                 }
-                if (need.hasWindow() && !peer.get().hasRoomAt(lease)) continue;
+                if (!hasRoomAt(lease, need)) continue;
                 if (!hasRoom(tunnel, need)) {
                     obstacle = Obstacle.ROOM;
                     continue;
@@ -355,7 +355,7 @@ final class RouteSelector {
         return isHealthy(route)
                 && (route.lease.wide() || !keepsToWideLeases())
                 && !isBackedOff(route.lease, used)
-                && (!need.hasWindow() || peer.get().hasRoomAt(route.lease))
+                && hasRoomAt(route.lease, need)
                 && hasRoom(route.tunnel, need)
                 && !replyLeases.hasInnerHop(route.gateway())
                 && !replyLeases.isAllGone()
@@ -368,6 +368,13 @@ final class RouteSelector {
     private boolean isAllowed(Tunnel.Outbound tunnel, Contact gateway, Need need) {
         if (env.tunnels().couldUnmask(gateway)) return false;
         return need == Need.WINDOW_AND_ROOM ? conflicts.permits(tunnel, gateway) : !tunnel.hasInnerHop(gateway);
+    }
+
+    /** What is on its way to a peer's dead leases must not keep back what would find its restart. */
+    private boolean hasRoomAt(Lease lease, Need need) {
+        if (!need.hasWindow()) return true;
+        boolean findsRestart = need == Need.PROBE || lane.get() == Lane.RESTARTS;
+        return peer.get().hasRoomAt(lease) && (findsRestart || peer.get().window.hasRoom());
     }
 
     private boolean hasRoom(Tunnel.Outbound tunnel, Need need) {

@@ -99,10 +99,14 @@ final class SessionInitPacer {
         return grown;
     }
 
-    /** A gateway has dropped the session init. If that goes on, retries would only crowd out the peer's open streams. */
-    void onGatewayBusy() {
+    /**
+     * A gateway has dropped the session init. If that goes on, retries would only crowd out the peer's open streams. But while our
+     * other new streams get through, this one only waits behind them.
+     */
+    void onGatewayBusy(long otherOpenedAt) {
         busySince = Math.min(busySince, env.now());
-        if (env.now() - busySince >= REFUSE_AFTER_MILLIS) refusedAt = Math.min(refusedAt, env.now());
+        if (env.now() - Math.max(busySince, otherOpenedAt) >= REFUSE_AFTER_MILLIS)
+            refusedAt = Math.min(refusedAt, env.now());
         onTurnedAway();
     }
 

@@ -329,6 +329,7 @@ public final class StreamSender implements Sender {
         }
 
         if (!cloves.known().isEmpty()) replyLeases.onKnownToPeer(cloves.known());
+        if (!heardFromPeer && !responder) flow().onOpened();
         heardFromPeer = true;
         paused = false;
         endRest();
@@ -417,6 +418,7 @@ public final class StreamSender implements Sender {
         route.onQueueAtGateway(waitMillis, env.now());
         if (busy) route.busyAt = env.now();
         if (route.inFlight == 0) return;
+        flow().window.onQueue();
         CongestionWindow window = flow().windowAt(route.lease);
         if (!busy) {
             window.onQueue(waitMillis, route.tunnel.roundTripMillis());
@@ -434,7 +436,7 @@ public final class StreamSender implements Sender {
         if (!env.load().isCongested()) refresh.request();
         routes.onTurnedAway(route);
         writer.repeatHandshakeIf(lossDetector.giveUpOn(route::equals));
-        initPacer.onGatewayBusy();
+        initPacer.onGatewayBusy(flow().openedAt());
     }
 
     private void onDeadLease(Route route) {
@@ -681,7 +683,7 @@ public final class StreamSender implements Sender {
 
     /** After a failed try. Returns whether it rests. */
     private boolean restIfPeerIsSilent() {
-        if (restingIn == null && flow != null && flow.retryQueue.onFailed(this)) restingIn = flow.retryQueue;
+        if (restingIn == null && flow != null && flow.retries.onFailed(this)) restingIn = flow.retries;
         return restingIn != null;
     }
 
@@ -782,6 +784,7 @@ public final class StreamSender implements Sender {
         scheduler.onSent(this, route.nackTarget, bytes);
         if ((slices.isEmpty() && ask == null) || ask == Ask.LATER) return;
         lossDetector.chargeWindows(lane, bytes);
+        if (lane == Lane.TRANSFERS) scheduler.onTransferSent(bytes);
         if (queue != null) scheduler.charge(queue, bytes);
     }
 }

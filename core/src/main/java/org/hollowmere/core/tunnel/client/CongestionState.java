@@ -19,11 +19,16 @@ public final class CongestionState {
     /** Relays die together, and this is about as long as their tunnels and leases take to be replaced. */
     private static final long FAILURE_MEMORY_MILLIS = 60_000;
 
+    /** Reports that come within this time are of one burst. */
+    private static final long BURST_MILLIS = 1_000;
+
     private static final long STANDING_LOOKUPS_MILLIS = 3_000;
 
     private final Timers timers;
     private final LongSupplier lateness;
     private final BooleanSupplier overloaded;
+    private long reportedAt = Long.MIN_VALUE;
+    private long persistUntil = Long.MIN_VALUE;
     private long queueDelay;
     private long failedAt;
     private boolean hasEverFailed;
@@ -99,6 +104,15 @@ public final class CongestionState {
     /** A hop has just reported a queue. */
     public void onCongestion() {
         if (queueDelay > 0) congestedAt = timers.now();
+        if (timers.now() < reportedAt + BURST_MILLIS) return;
+        if (timers.now() < reportedAt + CONGESTION_MEMORY_MILLIS)
+            persistUntil = timers.now() + CONGESTION_MEMORY_MILLIS;
+        reportedAt = timers.now();
+    }
+
+    /** Whether reports have lately come in more than one burst, from any of the tunnels. One that is idle hears none, so its window shows nothing. */
+    public boolean doQueuesPersist() {
+        return timers.now() < persistUntil;
     }
 
     /** A lookup has waited so long for room in its window. It says so about twice a second. */

@@ -102,7 +102,11 @@ final class TunnelHealth {
 
     /** Whether it carries enough to explain a queue by itself. */
     boolean isBusy() {
-        return cells.perSecond(timers.now()) >= TunnelDemand.BUSY_FROM;
+        return cellsPerSecond() >= TunnelDemand.BUSY_FROM;
+    }
+
+    double cellsPerSecond() {
+        return cells.perSecond(timers.now());
     }
 
     /** What to add to a timeout for something that goes this way. The queue may have grown since it was reported. */
