@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: SpliceTest.norDoAFastVisitorsReceiptsMakeRoomForAnothersDownloads
+    Test: PeerAllowanceTest.norDoAFastVisitorsReceiptsMakeRoomForAnothersDownloads
     Found by: a model testing the core, at f14d457b
 
 A visitor on 400 kbit/s fetched six files of 500 kB at once, twice. Nine of the twelve were reset after 45 to 51 s, as at bac96f4a. Without the fast visitor none was.
@@ -14,3 +14,5 @@ A visitor on 400 kbit/s fetched six files of 500 kB at once, twice. Nine of the 
 **Cost.** A visitor that has no other connection starts at 256 KiB, so a longer answer can take one or two more round trips on a busy site too. In one comparison, a distant visitor's 900 kB took a median of 4.3 s, against 3.2.
 
 [A narrower line still resets some](narrow-line-resets-parallel-downloads.md).
+
+Since then [admission](../decisions/one-admission.md#the-second-day) has taken the place of the byte streams' own limit.

@@ -42,7 +42,6 @@ public final class ByteDestination {
 
     private final Listener listener;
     private final Quota quota;
-    private final SendWindows sendWindows = new SendWindows();
     private final FairPool<ByteDestination>.Group calls;
     private final WeightedLru<ByteStream> idlest;
     private final Reactor reactor;
@@ -160,7 +159,7 @@ public final class ByteDestination {
             stream.abort(Reason.PEER_FULL);
             throw new Refused(Reason.NO_CAPACITY);
         }
-        var bytes = new ByteStream(stream, ports, caller, quota, sendWindows.open(stream.peer()), reactor);
+        var bytes = new ByteStream(stream, ports, caller, quota, reactor);
         if (!caller) bytes.hold(new CallPlace(calls.holding(stream.peer(), this), idlest.entry(bytes)));
         streams.put(stream, bytes);
         return bytes;

@@ -79,49 +79,6 @@ class SpliceTest {
         reactor.runUntil(visitor::isIdle);
     }
 
-    /** On a line of 512 kbit/s, what six streams had been allowed took over 45 s, and all were reset. */
-    @Test
-    void downloadsThatBeginTogetherOfferNoMoreThanASlowLineCarriesInTime() throws IOException {
-        var clients = new ArrayList<TcpApp>();
-        var services = new ArrayList<TcpApp>();
-        for (int i = 0; i < 20; i++) {
-            clients.add(bench.connect(port));
-            services.add(server.accept());
-        }
-        reactor.runFor(10 * ONE_WAY_MILLIS);
-
-        for (TcpApp service : services) service.write(new byte[60_000]);
-        reactor.runFor(ONE_WAY_MILLIS);
-
-        assertThat(bench.network.messages.stream().mapToInt(it -> it.length).sum())
-                .isLessThan(400_000);
-        for (TcpApp client : clients) assertThat(client.readBytes(60_000)).containsOnly(0);
-    }
-
-    @Test
-    void norDoAFastVisitorsReceiptsMakeRoomForAnothersDownloads() throws IOException, Refused {
-        ByteDestination other = bench.byteDestinations.throwaway();
-        var services = new ArrayList<TcpApp>();
-        for (int i = 0; i < 20; i++) {
-            other.connect(site, new Ports(7, 80)).call();
-            services.add(server.accept());
-        }
-        TcpApp fast = bench.connect(port);
-        TcpApp fastService = server.accept();
-        for (int i = 0; i < 40; i++) {
-            fastService.write(new byte[60_000]);
-            assertThat(fast.readBytes(60_000)).hasSize(60_000);
-        }
-        reactor.runFor(2 * ONE_WAY_MILLIS);
-        bench.network.messages.clear();
-
-        for (TcpApp service : services) service.write(new byte[60_000]);
-        reactor.runFor(ONE_WAY_MILLIS);
-
-        assertThat(bench.network.messages.stream().mapToInt(it -> it.length).sum())
-                .isBetween(1, 400_000);
-    }
-
     /** It was closed, and the kernel then gave up on the rest of the answer after five minutes. */
     @Test
     void aSocketStaysOpenUntilItsPausedReaderHasTakenTheEnd() throws Exception {
