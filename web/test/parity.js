@@ -28,9 +28,9 @@ async function visitTwice() {
 }
 
 before(async () => {
-  await Promise.all([runOnJvm("network"), runOnJvm("monitors"), runOnJvm("text"), visitTwice()]);
+  await Promise.all([runOnJvm("network"), runOnJvm("monitors"), runOnJvm("collections"), runOnJvm("text"), visitTwice()]);
   const transcripts = Object.fromEntries(["tip", "replies"].map((part) => [part, readFileSync(join(folder, part), "utf8")]));
-  const page = readFileSync(join(target, "parity.html"), "utf8").replace("@SCHEMES@", "'none'").replace("@NETWORK@", JSON.stringify({ network: true, monitors: true, text: true, ...transcripts }));
+  const page = readFileSync(join(target, "parity.html"), "utf8").replace("@SCHEMES@", "'none'").replace("@NETWORK@", JSON.stringify({ network: true, monitors: true, collections: true, text: true, ...transcripts }));
   writeFileSync(join(folder, "page.html"), page);
   const browser = await launch("chromium");
   try {
@@ -56,6 +56,11 @@ test("32 routers, with loss and deaths, send the same packets", () => {
 test("every thread that waits for a monitor gets it", () => {
   assert.match(onJvm.monitors, /every thread/);
   assertSame("monitors");
+});
+
+test("each kind of collection does the same, under random operations", () => {
+  assert.doesNotMatch(onJvm.collections, /threw/);
+  assertSame("collections");
 });
 
 test("files are told apart, and text is escaped, in the same way", () => {

@@ -72,6 +72,7 @@ public final class Bindings {
 
     /** A tab always uses a bridge, and whoever does is never offered a mirror. */
     @Backport
+    @SuppressWarnings("DoNotCallSuggester") // No Java calls it by this name.
     public static byte[] fetch(Mirror mirror, Duration timeout) throws IOException {
         throw new IOException("a web page can reach only bridges");
     }

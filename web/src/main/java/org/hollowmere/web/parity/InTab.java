@@ -14,6 +14,8 @@ public final class InTab {
             Map<String, Object> reports = Map.of(
                     "monitors",
                     reportOf("monitors", MonitorParity::run),
+                    "collections",
+                    reportOf("collections", CollectionsParity::run),
                     "network",
                     reportOf("network", () -> new NetworkParity().run()),
                     "text",

@@ -6,8 +6,11 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -42,6 +45,37 @@ public final class BrowserUtilBackports {
     @Backport(ConcurrentHashMap.class)
     public static <K> BrowserConcurrentHashMap$KeySetView<K> newKeySet() {
         return new BrowserConcurrentHashMap$KeySetView<>();
+    }
+
+    /** TeaVM's own keeps a null. */
+    @Backport
+    public static <K, V> @Nullable V computeIfPresent(
+            ConcurrentHashMap<K, V> map, K key, BiFunction<? super K, ? super V, ? extends @Nullable V> change) {
+        V old = map.get(key);
+        V value = old == null ? null : change.apply(key, old);
+        if (value == null) map.remove(key);
+        else map.put(key, value);
+        return value;
+    }
+
+    /** TeaVM's own breaks the heap's order when it removes any element but the first. */
+    @Backport
+    public static <T> boolean removeIf(PriorityQueue<T> heap, Predicate<? super T> isUnwanted) {
+        var rest = new ArrayList<>(heap);
+        if (!rest.removeIf(isUnwanted)) return false;
+        heap.clear();
+        heap.addAll(rest);
+        return true;
+    }
+
+    @Backport
+    public static <T> boolean remove(PriorityQueue<T> heap, Object element) {
+        boolean[] found = {false};
+        return removeIf(heap, each -> {
+            if (found[0]) return false;
+            found[0] = each.equals(element);
+            return found[0];
+        });
     }
 
     @Backport(Stream.class)
