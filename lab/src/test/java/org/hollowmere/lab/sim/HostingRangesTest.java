@@ -14,9 +14,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HostingRangesTest {
     private final Explorer explorer = new Explorer(true);
 
-    /** Seeds 2 and 17 leave a single tunnel with no route, and in 21 one range hosts most addresses. */
+    /** Seeds 2, 17 and 1133 leave a single tunnel with no route, and in 21 one range hosts most addresses. */
     @ParameterizedTest
-    @ValueSource(longs = {2, 17, 21, 31})
+    @ValueSource(longs = {2, 17, 1133, 21, 31})
     void everyMessageArrivesWhereRelaysHaveRoomForOneTunnelEachWay(long seed) throws Exception {
         assertThat(explorer.run(RandomRanges.draw(seed)).problems()).isEmpty();
     }

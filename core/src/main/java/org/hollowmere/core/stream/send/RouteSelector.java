@@ -223,6 +223,7 @@ final class RouteSelector {
         Lease bestLease = null;
         int bestCost = Integer.MAX_VALUE;
         int leastPenalty = Integer.MAX_VALUE;
+        boolean barred = false;
         obstacle = Obstacle.NO_LEASE;
         boolean wideOnly = need == Need.WINDOW_AND_ROOM && keepsToWideLeases();
         List<Route> telling = telling();
@@ -232,7 +233,9 @@ final class RouteSelector {
             Lease lease = leases.get(l);
             Contact gateway = lease.gateway();
             int clashes = countWithInnerHop(env.tunnels().inbound(), gateway);
-            if (!lease.isLive(env.time()) || clashes == env.tunnels().inbound().size()) {
+            if (!lease.isLive(env.time())) continue;
+            if (clashes == env.tunnels().inbound().size()) {
+                barred = true;
                 continue;
             }
             if (hedge != null && replyLeases.hasInnerHop(gateway)) continue;
@@ -249,7 +252,10 @@ final class RouteSelector {
                         + sharing(tunnel, lease, hedge, telling)
                         + congestion(tunnel, lease, telling);
                 if (leastPenalty == 0 && bestCost <= cost) continue;
-                if (!isAllowed(tunnel, gateway, need)) continue;
+                if (!isAllowed(tunnel, gateway, need)) {
+                    barred = true;
+                    continue;
+                }
                 // Among queues, what little can be sent is better spent on a lookup.
                 if (need.hasWindow() && env.load().wasCongested() && peer.get().isGoneFor(tunnel, lease)) continue;
                 if (hedge != null && PathConflicts.conflict(hedge.tunnel, hedge.gateway(), tunnel, gateway)) continue;
@@ -277,13 +283,9 @@ final class RouteSelector {
                 }
             }
         }
-        if (bestTunnel == null && hedge == null && obstacle == Obstacle.NO_LEASE && hasLiveLease())
-            env.tunnels().onNoRoute();
+        // The leases that our tunnels permit may all be dead.
+        if (barred && hedge == null && leastPenalty > 0) env.tunnels().onNoRoute();
         return bestTunnel == null || bestLease == null ? null : route(bestTunnel, bestLease);
-    }
-
-    private boolean hasLiveLease() {
-        return leases.stream().anyMatch(lease -> lease.isLive(env.time()));
     }
 
     /** The routes that bear on the choice of others. Most streams have none. */

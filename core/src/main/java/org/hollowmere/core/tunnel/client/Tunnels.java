@@ -41,7 +41,7 @@ public interface Tunnels {
     void request(RouteRequest request);
 
     /**
-     * No tunnel may be used with any lease of a peer, or any floodfill for a record. That can happen with one tunnel each
+     * No tunnel may be used with any working lease of a peer, or any floodfill for a record. That can happen with one tunnel each
      * way, so the pool keeps two for a while, even where relays are full.
      */
     default void onNoRoute() {}
