@@ -1,8 +1,8 @@
 # Home relays fill up while a range of servers stands idle
 
     Findings: new
-    Status: open
-    Test: RoomShortageTest, NearlyFullRelaysTest, HostingRangesTest; ./hollowmere sim scenarios/open/one-hosting-range.json --routers 60 --set floodfill_share=0.25 --crypto stand-in
+    Status: fixed
+    Test: RoomShortageTest, NearlyFullRelaysTest, HostingRangesTest, SimulationTest
     Found by: a model reviewing 4498513b
 
 **How it showed.** With no fault, 4% to 82% of the messages of 200 simulated routers failed, when two thirds of the relays shared one /16.
@@ -24,4 +24,4 @@ Why one tunnel could not publish was not found. With 800 routers none failed on 
 **Then** a relay kept its last quarter for tunnels that are needed, and the fault search drew ranges: see [the decision](../decisions/room-for-tunnels.md). On three new seeds none fails at 200 or 800 routers, also with that cut.
 With 60 routers of which a quarter are floodfills, none fails where the relays span four subnets or more.
 
-**What is left.** Seed 1 of that size has [only three subnets](three-relays.md#three-subnets-however-many-relays), and too little room for any design. Its second pools that have no tunnel still accept messages, and should refuse them with `no_capacity`.
+**What is left.** Seed 1 of that size has [only three subnets](three-relays.md#three-subnets-however-many-relays), and too little room for all its addresses. A pool that has been refused its only tunnel accepts no message, so most of those that fail there are refused with `no_capacity`, and no promise is broken.

@@ -52,7 +52,7 @@ class PlanTest {
     @Test
     void anEventCanPickAmongTheRoutersOfOneLine() throws BadScenario {
         Plan plan = Scenarios.plan(
-                "open/one-hosting-range",
+                "one-hosting-range",
                 "events=[{\"at_s\": 1, \"kind\": \"kill\", \"who\": \"line:home-wired\", \"count\": 10}]");
 
         assertThat(plan.faults())

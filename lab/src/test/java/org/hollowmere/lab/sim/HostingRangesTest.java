@@ -24,7 +24,7 @@ class HostingRangesTest {
     /** The relays span four subnets, and one of the two that are no far ends has a single relay. */
     @Test
     void noRelayAtHomeHasToBeOnEveryPath() throws Exception {
-        Scenario scenario = Scenarios.read("open/one-hosting-range", "routers=60", "floodfill_share=0.25", "seed=2");
+        Scenario scenario = Scenarios.read("one-hosting-range", "routers=60", "floodfill_share=0.25", "seed=2");
 
         assertThat(explorer.run(scenario).problems()).isEmpty();
     }
