@@ -18,6 +18,9 @@ final class HostedDestinations {
     /** A router's only pool keeps standby tunnels, so that the guards cannot tell one pool from two. */
     private static final int SPARES_WHEN_ALONE = 2;
 
+    /** A router whose pools would have more gives up those that are used least. */
+    private static final int USUAL_TUNNELS = 16;
+
     /** For longer than a version is ahead of the clock. If one is forgotten early, floodfills show it to the owner. */
     private static final long LAST_VERSION_MILLIS = 60_000;
 
@@ -98,6 +101,8 @@ final class HostedDestinations {
                 .toList();
         boolean spares = pools.size() == 1 && tunnelHeadroom() >= 2 * SPARES_WHEN_ALONE;
         pools.forEach(pool -> pool.keepSpares(spares ? SPARES_WHEN_ALONE : 0));
+        boolean thrifty = pools.size() * TunnelPool.MIN_TUNNELS > USUAL_TUNNELS;
+        pools.forEach(pool -> pool.setThrifty(thrifty));
     }
 
     private long tunnelHeadroomOf(Address published) {

@@ -80,6 +80,15 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
         return ((HostedDestination) destination()).pools().getLast();
     }
 
+    /** Outbound and inbound tunnels in use: those that it publishes, and then those that it calls through. */
+    public List<Integer> tunnelCounts() {
+        return List.of(
+                tunnels().outbound().size(),
+                tunnels().inbound().size(),
+                callingTunnels().outbound().size(),
+                callingTunnels().inbound().size());
+    }
+
     public LeaseSet leaseSet() {
         return published.getLast();
     }

@@ -29,7 +29,7 @@ class NearlyFullRelaysTest {
 
     @Test
     void itTakesOneTunnelEachWayInEachPoolAndThatIsEnough() throws Exception {
-        assertThat(counts(app)).containsExactly(1, 1, 1, 1);
+        assertThat(app.tunnelCounts()).containsExactly(1, 1, 1, 1);
 
         app.tell(earlier, new byte[] {1});
         earlier.tell(app, new byte[] {2});
@@ -47,7 +47,7 @@ class NearlyFullRelaysTest {
         app.tunnels().onNoRoute();
         network.run(10_000);
 
-        assertThat(counts(app)).containsExactly(2, 2, 1, 1);
+        assertThat(app.tunnelCounts()).containsExactly(2, 2, 1, 1);
     }
 
     @Test
@@ -68,12 +68,5 @@ class NearlyFullRelaysTest {
     private void reserveAtEveryRelay(int tunnels) throws ReflectiveOperationException {
         for (Machine relay : network.floodfills) relay.reserveTunnels(tunnels);
         for (Machine relay : network.relays) relay.reserveTunnels(tunnels);
-    }
-
-    private static List<Integer> counts(App app) {
-        return Stream.of(app.tunnels(), app.callingTunnels())
-                .flatMap(
-                        pool -> Stream.of(pool.outbound().size(), pool.inbound().size()))
-                .toList();
     }
 }

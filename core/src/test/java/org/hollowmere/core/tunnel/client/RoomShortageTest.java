@@ -2,7 +2,6 @@ package org.hollowmere.core.tunnel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Links;
@@ -28,7 +27,7 @@ class RoomShortageTest {
 
     @Test
     void aDestinationThatFindsNoRoomKeepsOneTunnelEachWayButItsPublishedLeases() {
-        assertThat(counts(refused)).containsExactly(1, 2, 1, 1);
+        assertThat(refused.tunnelCounts()).containsExactly(1, 2, 1, 1);
         assertThat(refused.destination().isReady()).isTrue();
     }
 
@@ -44,7 +43,7 @@ class RoomShortageTest {
     /** Their peers would otherwise see that they share a router. */
     @Test
     void theRoutersOtherDestinationsKeepTheirs() {
-        assertThat(counts(sibling)).containsExactly(2, 2, 2, 2);
+        assertThat(sibling.tunnelCounts()).containsExactly(2, 2, 2, 2);
     }
 
     @Test
@@ -53,7 +52,7 @@ class RoomShortageTest {
 
         network.run(20_000);
 
-        assertThat(counts(sibling)).containsExactly(1, 2, 1, 2);
+        assertThat(sibling.tunnelCounts()).containsExactly(1, 2, 1, 2);
     }
 
     @Test
@@ -62,7 +61,7 @@ class RoomShortageTest {
 
         network.run(280_000);
 
-        assertThat(counts(refused)).containsExactly(2, 2, 2, 2);
+        assertThat(refused.tunnelCounts()).containsExactly(2, 2, 2, 2);
     }
 
     @Test
@@ -73,7 +72,7 @@ class RoomShortageTest {
 
         network.run(30_000);
 
-        assertThat(counts(refused)).containsExactly(2, 2, 2, 2);
+        assertThat(refused.tunnelCounts()).containsExactly(2, 2, 2, 2);
     }
 
     @Test
@@ -84,18 +83,11 @@ class RoomShortageTest {
 
         network.run(60_000);
 
-        assertThat(counts(late)).containsExactly(2, 2, 2, 2);
+        assertThat(late.tunnelCounts()).containsExactly(2, 2, 2, 2);
     }
 
     private void limitRelays(int kbit) {
         Stream.concat(network.floodfills.stream(), network.relays.stream())
                 .forEach(relay -> relay.router().limitUplink(kbit));
-    }
-
-    private static List<Integer> counts(App app) {
-        return Stream.of(app.tunnels(), app.callingTunnels())
-                .flatMap(
-                        pool -> Stream.of(pool.outbound().size(), pool.inbound().size()))
-                .toList();
     }
 }

@@ -1,0 +1,58 @@
+package org.hollowmere.core.tunnel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.hollowmere.core.router.App;
+import org.hollowmere.core.router.Machine;
+import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.stream.Message;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class ThriftyPoolsTest {
+    @Test
+    void aRouterWithManyAddressesKeepsSecondTunnelsOnlyWhereTheyAreUsed() throws Exception {
+        var network = new VirtualNetwork(8, 72);
+        Machine many = network.relays.get(0);
+        App quiet = many.host();
+        App calling = many.host();
+        App hiding = many.host();
+        hiding.destination().hideIncomingTransfers();
+        Machine few = network.relays.get(1);
+        App oneOfTwo = few.host();
+        few.host();
+        calling.tell(oneOfTwo, new byte[] {1});
+
+        network.run(600_000);
+
+        assertThat(quiet.tunnelCounts()).containsExactly(1, 2, 1, 1);
+        assertThat(calling.tunnelCounts()).containsExactly(1, 2, 2, 2);
+        assertThat(hiding.tunnelCounts()).containsExactly(2, 2, 1, 1);
+        assertThat(oneOfTwo.tunnelCounts()).containsExactly(2, 2, 2, 2);
+
+        var toQuiet = oneOfTwo.connect(quiet);
+        for (int i = 0; i < 60; i++) {
+            toQuiet.send(new Message(new byte[] {2}));
+            network.run(250);
+        }
+        quiet.tell(oneOfTwo, new byte[] {3});
+        network.run(5_000);
+
+        assertThat(quiet.received).hasSize(60);
+        assertThat(quiet.tunnelCounts()).containsExactly(2, 2, 2, 2);
+    }
+
+    @Test
+    void inASmallNetworkItKeepsThemAll() {
+        var network = new VirtualNetwork(4, 12);
+        List<App> apps =
+                Stream.generate(network.relays.getFirst()::host).limit(3).toList();
+
+        network.run(600_000);
+
+        assertThat(apps).allSatisfy(app -> assertThat(app.tunnelCounts()).containsExactly(2, 2, 2, 2));
+    }
+}
