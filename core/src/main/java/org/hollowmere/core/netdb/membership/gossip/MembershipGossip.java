@@ -151,7 +151,9 @@ public final class MembershipGossip {
     }
 
     private void hurry(long maxInterval, long nextRoundIn) {
-        interval = Math.min(interval, maxInterval);
+        // In a large table one answer tells of every change so far, so one early round is enough.
+        if (!table.isLarge() || silentRounds > 1 || maxInterval < ALERT_INTERVAL_MILLIS)
+            interval = Math.min(interval, maxInterval);
         next.noLaterThan(env.now() + env.jitter(nextRoundIn));
     }
 
