@@ -46,3 +46,7 @@ The other streams were too short for that to be their cause. Their mailbox confi
 ## Two more runs
 
 At ca6302b1 and f52090fb, with seeds 33001 and 33002, all 24 restarts kept promise 4. The slowest took 28.6 and 31.3 s. R45 broke in both, and [the other entry](surge-fails-ordinary-messages.md#r45-still-breaks) has the trace and what was tried.
+
+## With the crowd held back
+
+In [two further runs](surge-fails-ordinary-messages.md#the-crowd-is-held-to-what-it-has-got) all 32 restarts kept promise 4, the slowest at 17.6 s, and R45 was kept. Mailboxes still wait three times as long as plain addresses, or more.

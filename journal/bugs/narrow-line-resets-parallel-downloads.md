@@ -1,8 +1,8 @@
 # On a line of 128 kbit/s, downloads that run together are reset
 
     Findings: new
-    Status: open
-    Test: BurstsTest.manyNewStreamsToANarrowDownlink, BurstsTest.parallelDownloadsToANarrowLine (both expected to fail)
+    Status: fixed
+    Test: BurstsTest.parallelDownloadsToANarrowLine, PeerAllowanceTest.aNarrowPeerIsSentNoMoreThanItTakesInAFewSeconds
     Found by: a model testing the core, at f14d457b
 
 A SOCKS visitor with a steady downlink of 128 kbit/s fetched six files of 150 kB at once, among twelve real relays 40 ms apart. Seven of 12 were reset. No byte was wrong.
@@ -19,4 +19,5 @@ A SOCKS visitor with a steady downlink of 128 kbit/s fetched six files of 150 kB
 
 **Tried:** keeping an inbound tunnel whose long queue is at its guard, or which is busy. Of five failing seeds two passed, and one of two that had passed failed. It was not kept.
 
-**To try.** The receiver knows the rate at which cells come while its tunnels have a queue. It should not ask for wide tunnels below their rate, and a new lease's window should start like the last one's, as a tunnel's does.
+**Fix.** [One window for all of a peer's leases](../decisions/one-admission.md#a-window-for-the-peer-for-narrow-downlinks), and a receiver that keeps the tunnels which queue for its own line.
+[Several senders at once](many-senders-overfill-a-narrow-line.md) can still overfill it.

@@ -91,3 +91,21 @@ the upkeep of seventy more destinations, and retries for the restarted ones.
 It helps, but is no cure, and would slow the start of every upload in a quiet network. It was not kept. The new test's 99th percentile is 48 s with the crowd, and 8 s without.
 
 **To try next.** That rule only until a first receipt. A mailbox that sends one copy, which its host passes on.
+
+## The crowd is held to what it has got
+
+[The second day of one admission](../decisions/one-admission.md#the-surge) has the cause and the cure. These are all the runs on real processes, on four cores of a busy machine.
+
+| code | seed | R45 | slowest restart, s |
+| --- | --- | --- | --- |
+| before | 81001 | **181 of 2,711** | 28.8 |
+| the peer's window alone, and the surge cut to 70 s | 81001 | kept | 16.7 |
+| a draft of the cure | 81002 | kept | 17.2 |
+| as it landed, but for a stricter trial | 81003 | kept | 17.6 |
+
+**It stays open, since the margin is thin.** In the worst ten seconds, a tenth of the messages to mailboxes still waited over 40 s. In 81003 over 100 failed, nearly all of them so near a restart of one end that the rule does not count them.
+
+- The crowd's trials come together, 25 s after it was first held back, and still catch up as conversations. The worst half minute follows them.
+- Before any surge, 30 kB/s of chat makes the ends send 105 kB/s, and the three mail hosts as much again. Several relays are then full already.
+
+**To try next.** Find what the hosts send. Spread the trials at random.

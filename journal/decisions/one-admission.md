@@ -84,7 +84,7 @@ The window shares the ACK's field for a loan, since a reader that is behind lend
 Seeds 1 to 300 of `--explore` keep every promise. Seed 2's first redrawn plan used to break promise 5, and admission has no part in that. Its router 17 is [isolated behind NAT](../../docs/promises.md#the-one-case-that-no-design-passes), and so few floodfills are left
 that they will not deny an address. Messages to it therefore time out. The search now counts isolation as a fault, as it did for promise 4.
 
-## What is left
+## What the first day left
 
 The aim was to delete five limiters. Only the lookups' bucket is gone, with `LookupOrder`.
 
@@ -97,6 +97,72 @@ The aim was to delete five limiters. Only the lookups' bucket is gone, with `Loo
 | `TunnelRpcClient`'s bucket for publications | They go through another pool than lookups, and cannot wait in a queue | |
 | the byte streams' `SendWindows` | It does what `PeerAllowances` now does, by receipts | Delete it, and measure downloads on real processes |
 
-Two changes are written and have not landed: "Refill a peer's retry budget by what arrives, and not by what is sent" and "Never take a lane to be faster than its line". Together they fail `SteadyLoadTest.whenNothingGetsThroughTheQueuesMostMessagesAreRefused`, which the second cannot affect. The rest of `core`'s tests and the simulator's pass. They also lack `outage`, `--explore` and real processes.
+Two changes were written and landed only on the second day: "Refill a peer's retry budget by what arrives, and not by what is sent" and "Never take a lane to be faster than its line". Together they fail `SteadyLoadTest.whenNothingGetsThroughTheQueuesMostMessagesAreRefused`, which the second cannot affect. The rest of `core`'s tests and the simulator's pass. They also lack `outage`, `--explore` and real processes.
 
 Also open: [narrow downlinks](../bugs/narrow-line-resets-parallel-downloads.md), and [surges](../bugs/surge-fails-ordinary-messages.md). In one real run of `surge`, 144 of 2,295 ordinary messages failed, which is within the earlier runs' range. Its lines are full of other routers' cells, which these rates do not foresee.
+
+## The second day
+
+2027-01-10, on four cores of a machine with a load over 100. One run for each figure.
+
+### A window for the peer, for narrow downlinks
+
+A trace showed 700 datagrams sent for 260 that were needed. Each new lease brought a window of its own, the receiver closed the tunnels that these filled, and timeouts sent the same again.
+
+| `sim --explore --loads`, seeds 2,001 to 2,400. Each row adds to those above | seeds that fail | of them, downlinks |
+| --- | --- | --- |
+| as the first day left it | 29 | 15 |
+| `DeliveryWindow`, and a lane never taken to be faster than its line | 15 | 2 |
+
+The rest was tuned on the seeds that still failed, so it has no row.
+
+- The window shrinks at a timeout. That had to be limited to a stream with many datagrams in flight, or `IdleStreamsTest` failed: dropped session inits are no sign of a queue.
+- An inbound tunnel is kept while nearly all cells come through tunnels with a queue. **Wrong guess:** that its guard would be the one to report. Credit shrinks to three cells there, and the queue stands in the modem.
+- A rate is measured without the weight of unanswered streams. With it, twenty new streams made a path seem three times as fast.
+- "Busy" twice in 9 s failed a stream that had only waited behind our own.
+- A line that measures the least rate counts half, and so does an untested estimate for transfers. **Lost:** a lower least rate in the estimator, which failed five tests of links and tunnels.
+- An idle line opens the window for conversations too. **Lost:** no shrinking of that window for our own line. It cured the same seeds, but in the surge below 100 messages failed where 3 had.
+
+### The surge
+
+Counts for each destination on real processes showed the cause. From 20 s on, the crowd sent 57 to 81 kB/s **in the lane of conversations**, as much as all ordinary senders. Its windows for transfers carried 122 bytes a second, so all that had been accepted caught up there.
+It had been accepted because an idle window hears no report, and opens. So admission now goes by what transfers have really got, for as long as reports keep coming.
+
+| `Surge(1_000)` in virtual time, four seeds, about 2,500 ordinary messages each | failed |
+| --- | --- |
+| before | 659; 84; 831; 610 |
+| no crowd | 0; 0; 0; 0 |
+| a known rate only while congestion is widespread, and one transfer for a newcomer | 301; 86; 361; 304 |
+| a known rate after any two reports, and one transfer for a newcomer | 0; 0; 0; 3 |
+| the same, and a trial after 25 s | 0; 0; 0; 3 |
+| that, but three reports are needed | 0; 47; 115; 192 |
+| that, without the rule for a newcomer | 87; 100; 10; 183 |
+| **as kept:** the rule for a newcomer only on a busy line, since five tests need a quiet newcomer's burst accepted | 0; 46; 0; 0 |
+| as kept, but inbound tunnels' reports do not count | 0; 54; 220; 0 |
+
+The price is that a first long message among persistent reports waits up to 25 s.
+
+### What went
+
+| what | in its place |
+| --- | --- |
+| `LookupPacer`, `LookupWaiters`, a peer's turns for lookups | `PeerSearches`: one search for each peer |
+| `RetryBudget` | The first stage of `RetryQueue`, refilled by acknowledgements. With one search, `SteadyLoadTest` passes |
+| `OverloadBreaker` | Its condition, as one case of an unknown rate in `Admission`, with the trial that transfers have. The class is gone, but `Load`'s sign is still needed: a destination that sends one message a minute measures nothing |
+| `TunnelRpcClient`'s bucket | A round of publication goes to a quorum while the tunnels are jammed |
+| `SendWindows`, `Unconfirmed` | Nothing. `PeerAllowances` does the same |
+| a lookup's third and fourth request in later rounds | Nothing |
+
+`DeliveryWindow` is new, so the count of limiters has fallen by five, and the lines of code have not.
+
+**`SessionInitPacer`'s backoff stays.** Tried: after "busy", the lease is backed off as a dead one is, and the pacer has no pause of its own. Of 42 tests of busy peers two failed, narrowly:
+`LoadTest.overloadNeitherCollapsesNorLasts` delivered 0.73 where 0.75 is due, and `FullGatewaysTest.norWhenBacklogsWaitForRoom` had 187 for under 186. Three leases that each back off give three times the tries. Next: one backoff for the peer, in `PeerFlow`, judged on `crowd.json`.
+
+### A long list on a narrow line
+
+Of 3,012 addresses 12 are live, on 128 or 256 kbit/s. The search fails a seed if none of those is accepted, and that is most of what it still finds. All are refused explicitly.
+
+Only a lookup tells the live from the dead, and 128 kbit/s carry 17 requests a second. Even with one request for each, in all of an application's 55 s, 935 are tried, and one run in 90 has no live one among them. One request is not enough, either: in these small networks a live address often has one miss, and sometimes two.
+
+**Tried:** a stream no longer counts for admission after its first miss. That accepted 334 and not 121, of which still none was live. And on 256 kbit/s it accepted 990 of 1,000, so that 2 or 3 live ones timed out behind them. It was not kept, and the judge was not changed.
+What was kept is two more levels in `LookupQueue`, so that all get a third and fourth request before any gets its eight.

@@ -6,7 +6,6 @@ To take one up, apply its difference from its base: `git diff --binary BASE TIP 
 
 | tip | base | what it is | why it is not in the tree |
 | --- | --- | --- | --- |
-| `2b115830` | `1bcde5ab` | [A retry budget that success refills](one-admission.md), and a lane that is never taken to be faster than its line | It fails one case of `SteadyLoadTest`, and has not been searched or run on real processes |
 | `ba5998e4` | `791a129a` | [Three more cuts of work under load](doing-less-on-full-cores.md) | One seed of `large-run` failed no message, but another failed 823 and broke promise 4 |
 | `7aa6aa0e` | `ff2d10b5` | The switches with which the storm's changes and smaller pools were measured | It is only for measuring |
 | `c8334b77` | `07e983e3` | The first version of `Load`, on which two real storms ran | The tree has a later one |

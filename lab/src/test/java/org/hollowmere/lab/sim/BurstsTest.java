@@ -61,7 +61,7 @@ class BurstsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/narrow-line-resets-parallel-downloads.md")
+    @ExpectedToFail("journal/bugs/many-senders-overfill-a-narrow-line.md")
     void manyNewStreamsToANarrowDownlink() throws Exception {
         run(
                         "events.0.from=server",
