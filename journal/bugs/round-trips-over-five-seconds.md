@@ -26,3 +26,12 @@ Beyond 8 s a router still cannot join. A signature is good for 24 s and is renew
 A router without a wide guard [stays at about 2.8 MB/s](../decisions/fast-transfers.md): drawing another guard for speed would let a peer that sends much have guards drawn.
 
 **A second model, reading it at 15300e78, agrees that no fix covers every line.** But the line that was reported misses by at most 4 s, which is less than one of its round trips. So saving that the line is slow may cure that case, and is left to try.
+
+## The router now says so
+
+While a round trip may take over 5.6 s, which is 4.6 s and the margin, `status`, the console and the log say that a restart may need over 45 s (`SlowLineTest.itsStatusSaysWhetherTheLineIsTooSlowForThat`, `PageTest`).
+Beyond about 8.5 s it recognises no answer at all, so it says only that no peer has answered.
+
+**What can be proved, for a second reader.** A restarted router needs a round trip for the keys of an inbound tunnel, half of one to publish its lease, and a whole one to take the message and return the receipt. So no design keeps the promise beyond 18 s.
+With the time and the relays learnt before any hop is drawn, which promises 2 and 3 need, and a handshake before those, it is four and a half, and the limit is 10 s. Between 5 and 10 s a better design would help, so this stays open.
+To save that the line is slow would not pass the test, whose line becomes slow at the restart. To keep the first dials open for 8 s would, for one round trip. It was not built.

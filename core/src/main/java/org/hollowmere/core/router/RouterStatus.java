@@ -7,6 +7,7 @@ import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.stream.Bottleneck;
+import org.hollowmere.core.time.RestartTimers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param size null until it has heard enough to tell
  * @param silentMillis since it last heard another router, or 0 if it never has
  * @param losesLongPackets whether its line seems to pass only packets that are shorter than the protocol needs
+ * @param slowLineMillis how long a round trip may take, if its own line adds seconds to each; or else 0
  * @param uplinkKbit what its line has been seen to carry, or the operator's limit until it is seen to carry less
  * @param counters totals since the start, by their names in the application interface
  */
@@ -35,6 +37,7 @@ public record RouterStatus(
         int links,
         long silentMillis,
         boolean losesLongPackets,
+        long slowLineMillis,
         int uplinkKbit,
         int relayedTunnels,
         double reservedShare,
@@ -44,6 +47,11 @@ public record RouterStatus(
 
     public boolean ready() {
         return awaited == null;
+    }
+
+    /** Whether the round trips of a restart would alone take about the 45 s of promise 4. */
+    public boolean isLineTooSlowForRestarts() {
+        return slowLineMillis > RestartTimers.SLOWEST_LINE;
     }
 
     /**

@@ -173,6 +173,7 @@ final class SleepingRouter implements Router, Calls.Device {
                 now.links(),
                 current ? now.silentMillis() : 0,
                 now.losesLongPackets(),
+                now.slowLineMillis(),
                 now.uplinkKbit(),
                 now.relayedTunnels(),
                 now.reservedShare(),

@@ -37,5 +37,8 @@ public final class RestartTimers {
     /** The longest wait before a resend, unless the stream has itself measured a longer round trip. */
     public static final long MAX_RESEND_DELAY = 5_000;
 
+    /** No timer: a restart takes eight round trips in turn, so a line that may need longer for each can miss the 45 s. */
+    public static final long SLOWEST_LINE = 5_600;
+
     private RestartTimers() {}
 }

@@ -6,6 +6,8 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A router whose own line adds seconds to every round trip, as a full modem does. */
@@ -44,6 +46,18 @@ class SlowLineTest {
     @Test
     void beyondFiveItStillComesBack() throws Refused {
         assertReachedAfterRestart(6_000, 120);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3200, false", "5200, true", "7500, true"})
+    void itsStatusSaysWhetherTheLineIsTooSlowForThat(int delayMillis, boolean tooSlow) {
+        network.uplinkDelays.put(machine.endpoint, delayMillis);
+        machine.restart();
+        for (long millis : new long[] {15_000, 300_000}) {
+            network.run(millis);
+
+            assertThat(machine.router().status().isLineTooSlowForRestarts()).isEqualTo(tooSlow);
+        }
     }
 
     /** The first passes on some draws, and the last on none. */

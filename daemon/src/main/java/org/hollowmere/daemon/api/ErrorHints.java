@@ -21,6 +21,9 @@ public final class ErrorHints {
     public static final String LOSES_LONG_PACKETS =
             "This machine's line drops UDP packets of full size, so messages cannot pass. It needs an MTU of 1,280: check any VPN or tunnel, or use --bridge.";
 
+    public static final String SLOW_LINE =
+            "A round trip on this machine's line takes about 5 s or more. After a restart its addresses may need over 45 s to be reachable, and beyond 8 s it cannot join. Stop whatever fills the line, or use another.";
+
     /** Longer than the gap between the keepalives of the quietest link. */
     private static final long CUT_OFF_AFTER_MILLIS = 20_000;
 
@@ -29,6 +32,7 @@ public final class ErrorHints {
     public static List<String> on(RouterStatus status) {
         var advice = new ArrayList<String>();
         if (status.losesLongPackets()) advice.add(LOSES_LONG_PACKETS);
+        if (status.isLineTooSlowForRestarts()) advice.add(SLOW_LINE);
         if (!status.ready() || isCutOff(status)) advice.add(whyNotReady(status));
         if (isWallClockWrong(status)) {
             long error = status.wallClockErrorMillis();
@@ -121,7 +125,7 @@ public final class ErrorHints {
                 "Too few routers have answered to check what they say: two in different subnets must agree. Still trying;"
                         + " more contact cards, from other people, would help.";
             case TIME ->
-                "The clock is not synchronised yet: routers in at least three subnets must answer within 5 s, and most must agree.";
+                "The clock is not synchronised yet: routers in at least three subnets must answer within 8 s, and most must agree.";
             case RELAY_LISTS -> "The router is waiting for floodfills to send their lists of relays.";
             case ROUTE ->
                 "This machine has no route to the relays, so nothing can be sent. It is offline, or it has only IPv6 and they"

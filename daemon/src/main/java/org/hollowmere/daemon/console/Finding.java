@@ -37,6 +37,8 @@ record Finding(Level level, String title, String advice) {
                     "The router has stopped responding",
                     "Everything below is out of date. Check the machine's load and the router's log, and restart it."));
         }
+        if (status.isLineTooSlowForRestarts())
+            findings.add(new Finding(Level.WARNING, "The line is very slow", ErrorHints.SLOW_LINE));
         Hosted hosted = history.latest().hosted();
         hosted.hosts().forEach(host -> findings.add(host(host)));
         if (hosted.mailboxesOffline() > 0) findings.add(new Finding(Level.TROUBLE, "A mailbox is offline", SEE_STATUS));

@@ -10,6 +10,7 @@ import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.daemon.api.ErrorHints;
 import org.hollowmere.daemon.health.HostHealth;
 import org.hollowmere.daemon.health.Hosted;
 import org.hollowmere.daemon.traffic.MonthlyCap;
@@ -81,6 +82,16 @@ class PageTest {
     }
 
     @Test
+    void aLineThatIsTooSlowForRestartsIsNamedHereAndInStatus() {
+        RouterStatus slow = status(true, Reachability.REACHABLE, 0, 6_200);
+
+        assertThat(after(slow, Map.of())).contains("The line is very slow", "over 45 s");
+        assertThat(ErrorHints.on(slow)).containsExactly(ErrorHints.SLOW_LINE);
+        assertThat(ErrorHints.on(status(true, Reachability.REACHABLE, 0, 4_200)))
+                .isEmpty();
+    }
+
+    @Test
     void aStuckRouterIsNotShownAsHealthy() {
         assertThat(render(
                         new SampleHistory(List.of(new Sample(0, HEALTHY, Map.of(), Hosted.NOTHING, Traffic.NONE))),
@@ -144,6 +155,7 @@ class PageTest {
                 4,
                 silentMillis,
                 false,
+                0,
                 8000,
                 0,
                 0,
@@ -153,6 +165,10 @@ class PageTest {
     }
 
     private static RouterStatus status(boolean ready, Reachability reachability, long clockError) {
+        return status(ready, reachability, clockError, 0);
+    }
+
+    private static RouterStatus status(boolean ready, Reachability reachability, long clockError, long slowLineMillis) {
         int known = ready ? 20 : 0;
         return new RouterStatus(
                 ready ? null : Awaited.PEERS,
@@ -167,6 +183,7 @@ class PageTest {
                 known,
                 0,
                 false,
+                slowLineMillis,
                 8000,
                 0,
                 0,
