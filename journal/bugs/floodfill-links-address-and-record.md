@@ -40,8 +40,7 @@ The rule for holders goes by the public role. To pass over the router's own hold
 The simulator's judge now looks for a backup beside its router's record (`paired`, in [the history](../../docs/history.md)). It excuses a pair for 60 s after a router has come or gone.
 
 **Cost: promise 4 is no longer certain in one case.** Among 14 relays that are all floodfills, a server has 4.7 holders where it had 7.3; among 9, 3.0 and 3.9; among 20, 8.7 and 10.6; among 40, ten as before.
-If it loses its disk while its cards and all those holders are dead, it does not come back. That took the death of two thirds, and can now happen with half. By arithmetic, for three random cards, it is 0.2% of the halves of 9 relays, 0.3% of 12, 0.1% of 14 and 0.004% of 20.
-If the cards are all low it is 5%, 3%, 1% and 0.04%. Promise 2 ranks higher, and [fewer relays see each restart](few-see-every-restart.md).
+If it loses its disk while its cards and all those holders are dead, [it does not come back](empty-disk-and-dead-holders.md). That took the death of two thirds, and can now happen with half. Promise 2 ranks higher, and [fewer relays see each restart](few-see-every-restart.md).
 
 ## What is left
 

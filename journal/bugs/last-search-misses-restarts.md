@@ -34,3 +34,10 @@ The third has no safe cure. Where no majority agrees on the time, a router that 
 
 **A second model, reading it at 15300e78, agrees about the third.** The restarted router hears what it would hear if a few liars had the odd clocks, so it may not pick a side. If routers whose clocks had just stepped gave no vote, fewer liars would be a majority, and clocks that were wrong from the start would still do it.
 The first is not traced, and the second has a cure left to try: the other guard, after a few refusals.
+
+## Only the clocks are left
+
+At 2e11ce36 the slowest restart of seed 152103000 takes 15 s, and that of 152106326 12.5 s. Much has changed since, and their draws with it, so that shows only that these seeds no longer fail.
+A search of 300 seeds with `--unlisted` had no restart over 20 s, of 641. Of 370 plans with few relays, two missed, for [two](empty-disk-and-dead-holders.md) [other](only-far-ends-are-left.md) reasons.
+
+The wrong clocks have a proof and a second reader, above. The router says that it waits for the time, and that most must agree. It can be closed once a reader accepts the two seeds as gone.

@@ -35,3 +35,5 @@ The cost: of two hostile guards, one can go down to excuse the other's failures 
 | Draw the third only when *both* fail | The one that fails more is skipped, so hostile middle hops could leave a desk with a single guard |
 | Excuse a hop that two guards report dead | Two hostile guards could then fail every honest path for nothing |
 | Refuse only the leases that a witness is on | The witness may be the host's outbound endpoint, which the desk cannot see |
+
+**Referrals do not help.** [A short list's cards now name substitutes](mail-hosts-finds-no-safe-way.md), but that cures a wrong guess about the roles. Here the roles are known, and there is no second low relay to name.

@@ -130,3 +130,8 @@ The other 772 were declined for a neighbour's quota, which a relay counts in `bu
 A path has one hop in each of three subnets, so a relay in one of them has only two others, and every tunnel crosses all three.
 Seed 1 of `one-hosting-range` with 60 routers, a quarter of them floodfills, has 34 servers in one subnet, three homes in the second and one in the third. That one is on every path, and has room for 808 tunnels where 225 addresses need 900.
 501 of 3,188 messages failed there, and the lone relay's own addresses never became ready.
+
+## Under the rule that every tunnel has three hops
+
+This is for a second reader. Every way out above gives up "no short tunnel, ever", which [promise 2](../../docs/promises.md#2-no-relays-records-hold-both-the-senders-router-and-the-destination) states as the reason why it holds.
+If that rule is taken as fixed, the first table is a whole proof: three different relays, none of them the owner, cannot be drawn from two. The router then says `relays` and `not_ready`, which is true. So what is open is only whether that rule may give way, and the trial above says no.

@@ -10,10 +10,8 @@ import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.tunnel.path.RelayList;
-import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.tunnel.path.SavedGuards;
 import org.hollowmere.core.wire.Endpoint;
-import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -28,7 +26,7 @@ class SafeRouteTest {
     private static final int VISITS = 8;
 
     private final VirtualNetwork network = new VirtualNetwork(RELAYS, 0);
-    private final List<Machine> lowestFirst = byPosition();
+    private final List<Machine> lowestFirst = network.floodfillsByPosition();
 
     @Test
     void aSourceWhoseLineComesLateCalls() throws Refused {
@@ -316,12 +314,5 @@ class SafeRouteTest {
 
     private List<Contact> contacts(Integer... ranks) {
         return Stream.of(ranks).map(lowestFirst::get).map(Machine::contact).toList();
-    }
-
-    private List<Machine> byPosition() {
-        List<Contact> all = network.floodfills.stream().map(Machine::contact).toList();
-        return RelayRoles.unlikelyFarEnds(all, RELAYS, Internet.PUBLIC).stream()
-                .map(relay -> network.floodfills.get(all.indexOf(relay)))
-                .toList();
     }
 }

@@ -16,10 +16,13 @@ import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.MemoizingCrypto;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
 import org.hollowmere.testing.Seeds;
 
 /** Whole routers, with real cryptography and public addresses, and whoever attacks them; all in virtual time. */
@@ -110,6 +113,14 @@ public final class VirtualNetwork {
 
     public List<RouterInfo> bootstrap() {
         return floodfills.stream().map(Machine::introduction).toList();
+    }
+
+    /** From the guards up to the far ends. */
+    public List<Machine> floodfillsByPosition() {
+        List<Contact> all = floodfills.stream().map(Machine::contact).toList();
+        return RelayRoles.unlikelyFarEnds(all, all.size(), Internet.PUBLIC).stream()
+                .map(relay -> floodfills.get(all.indexOf(relay)))
+                .toList();
     }
 
     /** An address in a /16 that nobody has used. */

@@ -30,7 +30,7 @@ class CardCheckTest {
     private static final int RELAYS = 14;
 
     private final VirtualNetwork network = new VirtualNetwork(RELAYS, 0);
-    private final List<Machine> lowestFirst = byPosition();
+    private final List<Machine> lowestFirst = network.floodfillsByPosition();
     private final List<VirtualNetwork.Packet> packets = network.capture();
 
     @Test
@@ -113,13 +113,6 @@ class CardCheckTest {
 
     private List<Endpoint> endpoints(Integer... ranks) {
         return Stream.of(ranks).map(rank -> lowestFirst.get(rank).endpoint).toList();
-    }
-
-    private List<Machine> byPosition() {
-        List<Contact> all = network.floodfills.stream().map(Machine::contact).toList();
-        return RelayRoles.unlikelyFarEnds(all, RELAYS, Internet.PUBLIC).stream()
-                .map(relay -> network.floodfills.get(all.indexOf(relay)))
-                .toList();
     }
 
     private Endpoint belowTheSecondLowest() {
