@@ -11,9 +11,7 @@
 
 **Mostly cured.** One low card [is now enough](mail-hosts-finds-no-safe-way.md#a-short-list-made-it-dial-a-far-end), where it took two. Three random cards have none one time in 27 in a large network, where it was 7 in 27. Among 9 or 14 relays it was 4 and 7 of 100, where it had been 39 and 49.
 
-## Why the rest cannot be cured
-
-This is for a second reader to check.
+## Why the rest cannot be cured for a private list
 
 1. A source that has only its list sends its first packet to a card. That card sees its address, and the time.
 2. Every card may be the endpoint of one of the host's outbound tunnels. The host chooses those, and changes them every ten minutes.
@@ -22,4 +20,5 @@ This is for a second reader to check.
 
 So the source must wait until the card's sight is old. One that stays open lets go of the card, and calls after ten minutes and the life of its link. A desk keeps its guards, and dials no card again. `tip send` and `mail-hosts status` give up at once, and say so.
 
-**A way out that is no design of the router's.** Whoever writes a list can see that it has a low card, and one with twelve subnets nearly always has.
+**A second model agrees only for a list that the host cannot know.** A network file or an invitation is known to the host, which could keep its far ends off one marked card of each, and learn nothing of a source. That was not built, so this stays open.
+It would be simpler for the commands that write such a list to refuse one with no low card. One with twelve subnets nearly always has one.
