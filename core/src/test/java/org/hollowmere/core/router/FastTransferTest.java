@@ -54,7 +54,7 @@ class FastTransferTest {
 
     /**
      * A window of 3 MiB, and tunnels that grew in two steps, took over twice as long. A guard that the ends happen to
-     * share must carry the transfer twice on one line, so such a network is drawn again.
+     * share must carry the transfer twice on one line, so such a network has twice the time, and another is drawn.
      */
     @Test
     void itSoonFillsTheLineAndDrawsFewPaths() throws Refused {
@@ -62,14 +62,15 @@ class FastTransferTest {
             sender.paths.clear();
             receiver.paths.clear();
             long first = millisUntilReceived(16);
-            if (Collections.disjoint(guardsOf(sender), guardsOf(receiver))) {
-                assertThat(first).isLessThan(6_500);
-                assertThat(millisUntilReceived(32))
-                        .as("16 MiB more, which take the line 1.9 s")
-                        .isLessThan(2_500);
-                assertThat(sender.paths.size() + receiver.paths.size()).isLessThanOrEqualTo(8);
-                return;
-            }
+            int crossings = Collections.disjoint(guardsOf(sender), guardsOf(receiver)) ? 1 : 2;
+
+            assertThat(first).isLessThan(crossings * 6_500L);
+            assertThat(millisUntilReceived(32))
+                    .as("16 MiB more, which take the line 1.9 s")
+                    .isLessThan(crossings * 2_500L);
+            assertThat(sender.failures).isEmpty();
+            assertThat(sender.paths.size() + receiver.paths.size()).isLessThanOrEqualTo(8);
+            if (crossings == 1) return;
             begin(draw);
         }
         fail("the ends shared a guard in every network");
