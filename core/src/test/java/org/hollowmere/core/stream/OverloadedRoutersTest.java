@@ -31,6 +31,15 @@ class OverloadedRoutersTest {
     }
 
     @Test
+    void inALastingOverloadAboutOneOfManyStreamsGoesInAMinute() {
+        world.loss = 1;
+        for (int second = 0; second < 150; second++, world.run(1_000))
+            alice.app().sendWhenThereIsRoom(alice.app().connect(world.destination().address), 100);
+
+        assertThat(world.ledger.letters).hasSize(1 + 3);
+    }
+
+    @Test
     void allGoWhileItsOwnArrivePromptly() {
         alice.app().sendWhenThereIsRoom(chat, 100);
         world.run(28_000);

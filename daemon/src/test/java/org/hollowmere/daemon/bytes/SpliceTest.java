@@ -14,6 +14,7 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
@@ -77,6 +78,28 @@ class SpliceTest {
         assertThat(client.ending()).isEqualTo(CLOSED);
         assertThat(client.readLine()).isEqualTo("late answer");
         reactor.runUntil(visitor::isIdle);
+    }
+
+    /** On a line of 512 kbit/s, what six streams had been allowed took over 45 s, and all were reset. */
+    @Test
+    void downloadsThatBeginTogetherOfferNoMoreThanTheRouterAdmits() throws IOException {
+        var clients = new ArrayList<TcpApp>();
+        var services = new ArrayList<TcpApp>();
+        for (int i = 0; i < 20; i++) {
+            clients.add(bench.connect(port));
+            services.add(server.accept());
+        }
+        reactor.runFor(10 * ONE_WAY_MILLIS);
+        IntSupplier offered =
+                () -> bench.network.messages.stream().mapToInt(it -> it.length).sum();
+        bench.network.admitsLength = bytes -> bytes <= 4_000 || offered.getAsInt() + bytes <= 256 << 10;
+
+        for (TcpApp service : services) service.write(new byte[60_000]);
+        reactor.runFor(ONE_WAY_MILLIS);
+
+        assertThat(offered.getAsInt()).isBetween(200_000, 400_000);
+        bench.network.admitsLength = _ -> true;
+        for (TcpApp client : clients) assertThat(client.readBytes(60_000)).containsOnly(0);
     }
 
     /** It was closed, and the kernel then gave up on the rest of the answer after five minutes. */
