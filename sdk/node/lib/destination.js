@@ -215,9 +215,7 @@ export class Destination {
       case "closed":
         this.#outbox.onEvent(event);
         if (this.#opening.mailbox) return;
-        return this.#questions
-          .get(event.stream)
-          ?.reject(new HollowmereError(event.reason, "The stream ended without an answer."));
+        return this.#fail(event.stream, event.reason, "The stream ended without an answer.");
       case "restored":
         return warn(event.hint);
       case "stopped":
@@ -251,8 +249,17 @@ export class Destination {
   }
 
   #failQuestions() {
-    for (const { reject } of this.#questions.values()) {
-      reject(new HollowmereError("disconnected", "The connection ended before an answer came."));
+    for (const label of this.#questions.keys()) {
+      this.#fail(label, "disconnected", "The connection ended before an answer came.");
     }
+  }
+
+  /**
+   * Behind the question's own failure, which says whether it may have arrived.
+   * @param {string} label @param {string} code @param {string} hint
+   */
+  #fail(label, code, hint) {
+    const question = this.#questions.get(label);
+    if (question) queueMicrotask(() => question.reject(new HollowmereError(code, hint)));
   }
 }

@@ -1,6 +1,6 @@
 import { Failed, HollowmereError } from "./errors.js";
 import { Message } from "./message.js";
-import { BYTES_PER_MESSAGE } from "./outbox.js";
+import { BYTES_PER_MESSAGE, newLabel } from "./outbox.js";
 import { Queue } from "./queue.js";
 
 /** @import { Connection, Line } from "./connection.js" */
@@ -93,20 +93,21 @@ export class Inbox {
   }
 
   /** @param {Message} message @param {Uint8Array | string} data @returns {Promise<Receipt>} */
-  reply(message, data) {
+  reply(message, data, anew = false) {
     if (this.connection.hasEnded) {
       return Promise.reject(new Failed("disconnected", "not_delivered", "Its stream ended with the connection."));
     }
+    const request = anew ? { stream: newLabel(), answers: message.stream } : { stream: message.stream };
     if (this.#isMailbox) {
-      this.#answered.delete(message.stream);
-      this.#answered.add(message.stream);
+      this.#answered.delete(request.stream);
+      this.#answered.add(request.stream);
       if (this.#answered.size > MAX_ANSWERED_STREAMS) {
         const [oldest] = this.#answered;
         this.#answered.delete(oldest);
         this.connection.write({ op: "close", stream: oldest });
       }
     }
-    return this.#outbox.send({ op: "send", stream: message.stream }, data);
+    return this.#outbox.send({ op: "send", ...request }, data);
   }
 
   /** @param {Message} message */

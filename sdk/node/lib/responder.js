@@ -1,4 +1,5 @@
-import { warn } from "./errors.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Failed, warn } from "./errors.js";
 
 /** @import { Inbox } from "./inbox.js" */
 /** @import { Message } from "./message.js" */
@@ -7,6 +8,7 @@ import { warn } from "./errors.js";
 /** @typedef {(message: Message) => Answer | Promise<Answer>} Handler */
 
 const MAX_IN_HAND = 256;
+const PAUSES_MILLIS = [0, 0, 5_000, 30_000]; // Before each try of an answer to stored mail.
 
 /** Runs a handler for each message of one connection: those of one stream in turn, and streams side by side. */
 export class Responder {
@@ -41,7 +43,7 @@ export class Responder {
         if (this.inbox.admits(message)) await this.#answer(message);
       } catch (error) {
         const cause = error instanceof Error ? error.stack : error;
-        warn(`A handler failed, so its message and the rest of that stream are not acknowledged: ${cause}`);
+        warn(`A message was not answered, so it and the rest of its stream are not acknowledged: ${cause}`);
         this.inbox.drop(message);
       }
       this.#inHand--;
@@ -54,10 +56,27 @@ export class Responder {
   async #answer(message) {
     const answer = await this.#handler(message);
     if (answer !== undefined && answer !== null) {
-      const outcome = message.reply(answer).catch((error) => warn(`An answer failed: ${error.message}`));
-      if (message.deadline === Infinity) await outcome; // A crash must leave the question in its mailbox.
+      if (message.deadline === Infinity) await this.#insist(message, answer);
+      else message.reply(answer).catch((error) => warn(`An answer failed: ${error.message}`));
     }
     acknowledge(message);
+  }
+
+  /**
+   * A stored question is kept until its answer has a receipt, or its asker cannot be found.
+   * @param {Message} question @param {Uint8Array | string} answer
+   */
+  async #insist(question, answer) {
+    for (const [tries, pause] of PAUSES_MILLIS.entries()) {
+      if (pause > 0) await sleep(pause, undefined, { ref: false });
+      try {
+        return void (await this.inbox.reply(question, answer, tries > 0));
+      } catch (error) {
+        if (!(error instanceof Failed)) throw error;
+        if (error.code === "not_found") return warn(`An answer failed: ${error.message}`);
+        if (tries === PAUSES_MILLIS.length - 1 || ["disconnected", "too_large"].includes(error.code)) throw error;
+      }
+    }
   }
 }
 

@@ -26,7 +26,7 @@ export class Inbox {
     /** @param {Message} message @returns {Promise<unknown>} */
     ack(message: Message): Promise<unknown>;
     /** @param {Message} message @param {Uint8Array | string} data @returns {Promise<Receipt>} */
-    reply(message: Message, data: Uint8Array | string): Promise<Receipt>;
+    reply(message: Message, data: Uint8Array | string, anew?: boolean): Promise<Receipt>;
     #private;
 }
 import type { Connection } from "./connection.js";

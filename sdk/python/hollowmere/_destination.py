@@ -167,7 +167,8 @@ class Destination:
             case "closed":
                 self._outbox.on_event(event)
                 if not self._is_mailbox and (answer := self._questions.get(event["stream"])):
-                    fail(answer, HollowmereError(event["reason"], "The stream ended without an answer."))
+                    error = HollowmereError(event["reason"], "The stream ended without an answer.")
+                    answer.get_loop().call_soon(fail, answer, error)  # Behind the question's own failure.
             case "restored":
                 LOG.warning("%s", event["hint"])
             case "stopped" if event["error"] not in PASSING_ERRORS:
@@ -195,7 +196,8 @@ class Destination:
 
     def _fail_questions(self) -> None:
         for answer in self._questions.values():
-            fail(answer, HollowmereError("disconnected", "The connection ended before an answer came."))
+            error = HollowmereError("disconnected", "The connection ended before an answer came.")
+            answer.get_loop().call_soon(fail, answer, error)
 
 
 def fail(answer: asyncio.Future[Message], error: BaseException | None) -> None:

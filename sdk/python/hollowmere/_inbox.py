@@ -6,7 +6,7 @@ from collections import OrderedDict, deque
 from hollowmere._connection import DISCONNECTED, Connection, Line
 from hollowmere._errors import LOG, Failed, HollowmereError
 from hollowmere._message import Message
-from hollowmere._outbox import BYTES_PER_MESSAGE, Outbox, Receipt
+from hollowmere._outbox import BYTES_PER_MESSAGE, Outbox, Receipt, new_label
 
 CREDIT = 4 << 20
 # Beyond this a live message is dropped, and its sender is told of a failure. A mailbox's waits at the router.
@@ -91,17 +91,18 @@ class Inbox:
             self.connection.write({"op": "ack", "stream": stream, "seq": seq}, report_ack)
         self._unacked.clear()
 
-    def reply(self, message: Message, data: bytes | str) -> asyncio.Future[Receipt]:
+    def reply(self, message: Message, data: bytes | str, anew: bool = False) -> asyncio.Future[Receipt]:
         if self.connection.ended.is_set():
             refused: asyncio.Future[Receipt] = self.connection.loop.create_future()
             refused.set_exception(Failed("disconnected", "not_delivered", "Its stream ended with the connection."))
             return refused
+        request = {"stream": new_label(), "answers": message.stream} if anew else {"stream": message.stream}
         if self._is_mailbox:
-            self._answered[message.stream] = None
-            self._answered.move_to_end(message.stream)
+            self._answered[request["stream"]] = None
+            self._answered.move_to_end(request["stream"])
             if len(self._answered) > MAX_ANSWERED_STREAMS:
                 self.connection.write({"op": "close", "stream": self._answered.popitem(last=False)[0]})
-        return self._outbox.send({"op": "send", "stream": message.stream}, data)
+        return self._outbox.send({"op": "send", **request}, data)
 
     def _is_dropped(self, message: Message) -> bool:
         return message.stream_id in self._dropped and message.seq >= self._dropped[message.stream_id][0]

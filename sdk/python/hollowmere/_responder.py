@@ -3,7 +3,7 @@ import math
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 
-from hollowmere._errors import LOG
+from hollowmere._errors import LOG, Failed
 from hollowmere._message import Message
 from hollowmere._outbox import Receipt
 
@@ -11,6 +11,7 @@ Answer = bytes | str | None
 Handler = Callable[[Message], Answer | Awaitable[Answer]]
 
 MAX_IN_HAND = 256
+PAUSES_SECONDS = (0, 0, 5, 30)  # Before each try of an answer to stored mail.
 
 
 class Responder:
@@ -45,7 +46,7 @@ class Responder:
                 if message._inbox.admits(message):
                     await self._answer(message)
             except Exception:
-                LOG.exception("A handler failed, so its message and the rest of that stream are not acknowledged")
+                LOG.exception("A message was not answered, so it and the rest of its stream are not acknowledged")
                 message._inbox.drop(message)
             self._room.release()
         del self._turns[stream]
@@ -53,12 +54,26 @@ class Responder:
     async def _answer(self, message: Message) -> None:
         result = self._handler(message)
         answer = await result if isinstance(result, Awaitable) else result
-        if answer is not None:
-            receipt = message.reply(answer)
-            receipt.add_done_callback(report)
-            if message.deadline == math.inf:  # A crash must leave the question in its mailbox.
-                await asyncio.wait([receipt])
+        if answer is not None and message.deadline == math.inf:
+            await insist(message, answer)
+        elif answer is not None:
+            message.reply(answer).add_done_callback(report)
         message._inbox.ack_soon(message)
+
+
+async def insist(question: Message, answer: bytes | str) -> None:
+    """A stored question is kept until its answer has a receipt, or its asker cannot be found."""
+    for tries, pause in enumerate(PAUSES_SECONDS, 1):
+        await asyncio.sleep(pause)
+        try:
+            await question._inbox.reply(question, answer, anew=tries > 1)
+            return
+        except Failed as failed:
+            if failed.code == "not_found":
+                LOG.warning("An answer failed: %s", failed)
+                return
+            if tries == len(PAUSES_SECONDS) or failed.code in ("disconnected", "too_large"):
+                raise
 
 
 def report(receipt: asyncio.Future[Receipt]) -> None:

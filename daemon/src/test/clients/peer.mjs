@@ -42,7 +42,7 @@ async function obey(me, [verb, ...words]) {
 /** @param {unknown} error */
 function report(error) {
   if (!(error instanceof HollowmereError)) throw error;
-  console.log("error", error.code);
+  console.log(error instanceof Failed ? `failed ${error.outcome}` : "error", error.code);
 }
 
 const [data, name, keeping] = process.argv.slice(2);

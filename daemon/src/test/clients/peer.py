@@ -51,8 +51,8 @@ async def main(data: str, name: str, keeping: str) -> None:
         while line := await asyncio.to_thread(sys.stdin.readline):
             try:
                 await obey(me, *line.split())
-            except hollowmere.HollowmereError as error:
-                print("error", error.code)
+            except hollowmere.Failed as failed:
+                print("failed", failed.outcome, failed.code)
 
 
 try:

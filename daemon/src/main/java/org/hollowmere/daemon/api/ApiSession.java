@@ -126,7 +126,15 @@ final class ApiSession {
         if (invitation.isPresent()) binding().destination().useInvitation(invitation.get());
         Recipient to = request.has("to") ? Recipient.parse(request.text("to")) : null;
         if (invitation.isPresent()) to = new Recipient.PrivateSite(invitation.get());
-        labelledStreams.send(request.label(), to, request.message(), binding(), request.reply());
+        String answers = request.has("answers") ? request.text("answers") : null;
+        if (answers != null) {
+            if (to != null) throw Rejection.badRequest("A send has \"to\" or \"answers\", and not both.");
+            to = binding().answerTo(answers);
+            if (to == null)
+                throw Rejection.badRequest(
+                        "\"answers\" must be one of the last 4,096 streams that this mailbox has shown.");
+        }
+        labelledStreams.send(request.label(), to, answers, request.message(), binding(), request.reply());
     }
 
     private void ack(ApiRequest request) throws Rejection {

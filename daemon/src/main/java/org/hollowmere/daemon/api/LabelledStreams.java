@@ -52,7 +52,14 @@ final class LabelledStreams implements Outbox.Listener {
         return !overrun;
     }
 
-    void send(Object label, @Nullable Recipient to, Message message, DestinationBinding binding, ApiReply reply)
+    /** {@code answers} is the stored stream that a new one answers, if that is not the one with the same label. */
+    void send(
+            Object label,
+            @Nullable Recipient to,
+            @Nullable String answers,
+            Message message,
+            DestinationBinding binding,
+            ApiReply reply)
             throws Rejection {
         Message next = message;
         LabelledStream labelled = find(label, binding);
@@ -65,7 +72,7 @@ final class LabelledStreams implements Outbox.Listener {
                 Stream stream = peer.connect(binding);
                 labelled = add(label, stream);
                 next = message.withHeader(binding.outbox()
-                        .headingOf(stream, label, binding.ticketOf(name))
+                        .headingOf(stream, label, binding.ticketOf(answers != null ? answers : name))
                         .toBytes());
             } catch (Refused e) {
                 // Otherwise a send pipelined behind this one might open the stream, and arrive as its first message.

@@ -77,6 +77,7 @@ class LabelledStreamsTest {
                         () -> labelledStreams.send(
                                 label,
                                 new Recipient.Online(PEER),
+                                null,
                                 message,
                                 new RefusingDestination(),
                                 new ApiReply(1, outputQueue, () -> null)))
@@ -166,6 +167,7 @@ class LabelledStreamsTest {
     private void send(LabelledStreams connection, int size) throws Rejection {
         connection.send(
                 "s",
+                null,
                 null,
                 new Message(new byte[size]),
                 new RefusingDestination(),

@@ -3,12 +3,14 @@ package org.hollowmere.daemon.libraries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.daemon.fixture.RealNetwork;
+import org.hollowmere.daemon.fixture.Run;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -140,6 +142,35 @@ class LibrariesIT {
             while (!(silent.next() instanceof Event.Message)) {}
             NETWORK.restart(ASKERS);
             assertThat(sender.line()).isEqualTo("failed unknown disconnected");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PYTHON", "NODE"})
+    void anAnswerOnAStreamWhoseAskerHasDiedGoesAgainThroughItsDrop(Library library) throws Exception {
+        String token = Files.readString(NETWORK.mailHosts().token()).strip();
+        String address;
+        try (Client owner = NETWORK.connect(BOTS)) {
+            address = owner.openMailbox("slow-" + library, token);
+        }
+        try (Peer bot = start(library, BOTS, "slow", token);
+                Client asker = NETWORK.connect(ASKERS)) {
+            bot.line();
+            asker.openMailbox("dying-" + library, token);
+            Client.await(asker.send("question", address, "abc".getBytes(StandardCharsets.UTF_8)));
+            while (!(asker.next() instanceof Event.Delivered)) {}
+            NETWORK.restart(ASKERS);
+            bot.tell("serve");
+            try (Client again = NETWORK.connect(ASKERS)) {
+                again.openMailbox("dying-" + library);
+                Event event;
+                do event = again.poll(Run.TIMEOUT);
+                while (event instanceof Event.Published);
+                assertThat(event).isInstanceOfSatisfying(Event.Message.class, answer -> {
+                    assertThat(answer.data()).asString().isEqualTo("ABC");
+                    assertThat(again.answers(answer)).isEqualTo("question");
+                });
+            }
         }
     }
 

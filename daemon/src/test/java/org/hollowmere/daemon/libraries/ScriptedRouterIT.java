@@ -64,6 +64,25 @@ class ScriptedRouterIT {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"PYTHON", "NODE"})
+    void aRequestThatFailsHasItsOutcomeThoughItsStreamEndsInTheSameRead(Library library) throws Exception {
+        try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+            SocketPath.use(folder.resolve("api.sock"), server::bind);
+            try (Peer asker = library.start(project, folder, "-", "live").tell("ask them 1");
+                    SocketChannel router = server.accept()) {
+                var requests = new BufferedReader(Channels.newReader(router, UTF_8));
+                write(router, reply(requests.readLine(), "\"address\":\"me\""));
+                String send = requests.readLine();
+                String about = send.replaceFirst(".*(\"stream\":\"[^\"]*\").*", "{$1,\"reason\":\"not_found\",");
+                router.write(UTF_8.encode(reply(send, "\"seq\":0")
+                        + about + "\"event\":\"failed\",\"seq\":0,\"outcome\":\"not_delivered\"}\n"
+                        + about + "\"event\":\"closed\"}\n"));
+                assertThat(asker.lines(2)).containsExactly("me", "failed not_delivered not_found");
+            }
+        }
+    }
+
     private static String reply(String request, String fields) {
         return "{" + request.replaceFirst(".*(\"id\":\\d+).*", "$1") + ",\"ok\":true," + fields + "}\n";
     }
