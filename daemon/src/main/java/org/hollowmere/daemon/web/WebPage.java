@@ -29,7 +29,7 @@ public record WebPage(byte[] html) {
     /** With no routers or no bridges, it asks its user for them as the program does. */
     public static WebPage of(List<String> cards, Optional<NetworkFile> pinned, Bridges bridges, boolean testnet)
             throws Problem {
-        var known = new KnownNetwork(pinned, List.of(), Version.TEXT, KnownNetwork.User.ABSENT);
+        var known = new KnownNetwork(pinned, List.of(), Version.RELEASE, KnownNetwork.User.ABSENT);
         BootstrapOptions joining =
                 new BootstrapOptions(cards, testnet, RouterConfig.NO_LIMIT, bridges, known).orPackaged();
         if (!joining.allCards().isEmpty()) ClientRouter.checkCards(joining);
@@ -39,7 +39,7 @@ public record WebPage(byte[] html) {
                         "cards", String.join("\n", joining.cards()),
                         "bridges", String.join("\n", joining.bridges().revealLines()),
                         "network", pinned.map(NetworkFile::toText).orElse(""),
-                        "version", Version.TEXT,
+                        "version", Version.RELEASE,
                         "testnet", joining.testnet())),
                 UTF_8);
         try {
