@@ -117,13 +117,14 @@ public final class Chat {
     }
 
     private void readInput() {
-        while (!loop.hasEnded()) {
+        for (long next = 1; !loop.hasEnded(); next++) {
+            long number = next;
             try {
                 String line = screen.readLine();
                 if (line == null) break;
-                loop.call(() -> execute(line));
+                loop.call(() -> execute(line, number));
             } catch (Problem e) {
-                loop.call(() -> report(e));
+                loop.call(() -> report(e, number));
             }
         }
         loop.post(() -> {
@@ -133,21 +134,21 @@ public final class Chat {
         });
     }
 
-    private void execute(String line) throws IOException, Problem {
+    private void execute(String line, long number) throws IOException, Problem {
         try {
             if (!inputEnded) commands.execute(line);
         } catch (Problem e) {
-            report(e);
+            report(e, number);
         }
         if (session != null) session.sender.sendWaiting();
     }
 
-    private void report(Problem mistake) throws IOException, Problem {
+    private void report(Problem mistake, long line) throws IOException, Problem {
         hadMistake = true;
         if (screen.isInteractive() || screen.speaksJson())
             screen.show(
                     mistake.what() + " " + mistake.hint(),
-                    Json.object("event", "error", "error", mistake.what(), "hint", mistake.hint()));
+                    Json.object("event", "error", "line", line, "error", mistake.what(), "hint", mistake.hint()));
         else if (!hasWritten()) throw mistake;
         else
             throw new Problem(

@@ -75,10 +75,13 @@ class ChatIT {
 
     @Test
     void aProgramGetsTextsWholeAndOutlivesItsMistakes() throws Exception {
-        drops.inject(ada.card(), "x", "/forget ben\n\33[2Jé".getBytes(UTF_8));
+        drops.inject(ada.card(), "x", "/forget ben\n\33[2Jé\u009b".getBytes(UTF_8));
         try (Run run = Run.piped(LocalRouter.launcher(), "chat", "--json", "--data", ada.data())) {
             assertThat(run.awaitLine("\"message\""))
-                    .contains("\"from\":\"stranger-", "\"kind\":\"text\"", "\"text\":\"/forget ben\\n\\u001B[2Jé\"");
+                    .contains(
+                            "\"from\":\"stranger-",
+                            "\"kind\":\"text\"",
+                            "\"text\":\"/forget ben\\n\\u001B[2Jé\\u009B\"");
             String lines = """
                     Hello
                     {"to": "ben", "text": "/forget ben\\n/quit"}
@@ -95,6 +98,7 @@ class ChatIT {
 
             Run.Result result = run.finish();
             assertThat(result.exitCode()).isNotZero();
+            assertThat(result.out()).contains("\"line\":3,\"error\":\"You have no contact");
             assertThat(result.out().lines().map(line -> line.replaceFirst("^\\{\"event\":\"(\\w+)\".*}$", "$1")))
                     .containsExactlyInAnyOrder(
                             "message", "error", "error", "error", "error", "error", "error", "history", "stored",
