@@ -75,6 +75,8 @@ On new seeds, from 8101. `outage` had a warm-up of 560 s, so that the pools had 
 | p99, ms | 4498513b | as built | tunnels |
 | --- | --- | --- | --- |
 | `everyday` | 1,332 | 1,317 | 27.6 |
+| `storm` | 1,398 | 1,381 | 27.4 |
+| `real-lines` | 1,912 | 1,880 | 28.9 |
 | `outage` | 2,290; 2,156; 2,211 | 2,122; 2,122; 2,298 | 27.6 |
 
 `outage`'s p99 sits where its slow messages begin, so it moves by a tenth with any change. The trial's switch for the same rule gave +6%, +14% and +1% on seeds 11 to 13, where the code without it gave -6%, +10% and +7%.

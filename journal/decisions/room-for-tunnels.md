@@ -18,7 +18,7 @@ The fault search gave every relay a subnet of its own, and the one scenario alwa
 | A pool of one takes a second tunnel when it has no route | 1 | |
 | A subnet that asks from eight /24s may have half of a relay | 0 (that seed was run again) | 0; 0 |
 
-One of the first five was the search's own fault. It cut off a range that was most of the network, and then expected that side to work. A whole range is now killed instead, which redrew the outages before the third row.
+One of the first five was the search's own fault. It cut off a range that was most of the network, and then expected that side to work. For the last two rows, every whole range was killed instead. A second reader found that too lenient, so now only one with half of the relays or more is.
 
 **The first step alone made it worse**, since many more pools had one tunnel. Among few relays, routers disagree about the margin between the roles, so one's only middle hop can be another's only gateway.
 A message was then never sent, or was handed over and never got its receipt. Only publication had a way out of that. Streams and lookups now use the same one, `Tunnels.onNoRoute`.
@@ -59,8 +59,13 @@ Now a tunnel with no nearly full hop ends both. This is `everyday` with 200 rout
 | 200, with the cut | 36,000 | 0 | 2,313; 2,138; 3,574 | 20, 20, 16 |
 | 800, with the cut | 144,000 | 0 | 2,728; 2,434; 3,831 | 16 |
 
+At 27d5c07b, seeds 7101 to 7103 with 200 routers and the cut failed none, with a p99 of 1.7 to 2.3 s. With 60 routers, five of seeds 7101 to 7106 failed none. Seed 7104 has three subnets, and failed 2,935 of 3,084, nearly all with `no_capacity`.
+
+The search from seed 1000 failed one of 150, which [is mended](../bugs/single-tunnel-has-no-route.md). From 2100 it failed 25 of 150, all first for a newer rule: a floodfill held both an unlisted router's record and [its backup](../bugs/floodfill-links-address-and-record.md).
+
 ## What is left
 
+- `real-lines` with 200 routers makes half as many builds again as at 4498513b, 16,400 for 10,800, since spares now pass over nearly full homes. Its packets and p99 are the same.
 - Over half of the builds among those 800 routers are refused or given up. Every pool tries six times for a spare, every three minutes.
 - A second pool keeps its one tunnel each way while it is idle. Where there is not room for four an address, a pool that is in use can still find none.
 - [Three subnets](../bugs/three-relays.md#three-subnets-however-many-relays) put one subnet on every path, whatever its room.

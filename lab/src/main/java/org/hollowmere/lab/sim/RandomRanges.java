@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.lab.check.FormationCheck;
@@ -39,17 +40,32 @@ final class RandomRanges {
         while (true) {
             int homeKbit = draws.oneOf(1500, 2000, 3000);
             ObjectNode file = draws.file(seed, homeKbit);
-            long homes = new Plan(parse(file))
-                    .routers().stream()
-                            .filter(router -> router.line().name().equals("home"))
-                            .count();
-            if (homes >= FormationCheck.MIN_SUBNETS) return parse(draws.fill(file, homes, homeKbit));
+            var plan = new Plan(parse(file));
+            long homes = count(plan, "home"::equals);
+            if (homes < FormationCheck.MIN_SUBNETS) continue;
+            file.withArrayProperty("events").forEach(event -> killIfLargerSide((ObjectNode) event, plan));
+            return parse(draws.fill(file, homes, homeKbit));
         }
     }
 
     /** Its applications are well behaved and its relays have room, so every message between spared routers must arrive. */
     static boolean drew(Scenario scenario) {
         return scenario.why().equals(WHY);
+    }
+
+    /** The larger side of a partition must go on working, which one subnet cannot. */
+    private static void killIfLargerSide(ObjectNode event, Plan plan) {
+        if (!event.has("for_s")) return;
+        double cut = event.get("share").asDouble()
+                * count(plan, line -> event.get("who").asText().equals("line:" + line));
+        if (2 * cut < count(plan, line -> !line.equals("laptop"))) return;
+        event.put("kind", "kill").put("disk", "kept").set("back_after_s", event.remove("for_s"));
+    }
+
+    private static long count(Plan plan, Predicate<String> lineName) {
+        return plan.routers().stream()
+                .filter(router -> lineName.test(router.line().name()))
+                .count();
     }
 
     private static Scenario parse(ObjectNode file) {
@@ -115,12 +131,11 @@ final class RandomRanges {
                 .put("hot_share", 0);
     }
 
-    /** A whole range is never cut off, since it may be the larger side, and that one must go on working. */
     private void outage(ObjectNode event) {
-        double share = oneOf(0.33, 0.33, 0.6, 1.0);
+        double share = oneOf(0.33, 0.33, 0.67, 1.0);
         event.put("at_s", random.nextInt(5, DURATION_SECONDS / 2)).put("share", share);
         int seconds = oneOf(20, 60, 180);
-        if (random.nextBoolean() && share < 1) event.put("kind", "partition").put("for_s", seconds);
+        if (random.nextBoolean()) event.put("kind", "partition").put("for_s", seconds);
         else event.put("kind", "kill").put("back_after_s", seconds).put("disk", "kept");
     }
 
