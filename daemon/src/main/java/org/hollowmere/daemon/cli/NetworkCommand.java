@@ -20,6 +20,7 @@ import org.hollowmere.core.networkfile.KeeperKey;
 import org.hollowmere.core.networkfile.Listing;
 import org.hollowmere.core.networkfile.NetworkFile;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.node.network.NetworkFiles;
 import org.hollowmere.node.store.FileFormat;
 import org.hollowmere.node.store.PrivateFiles;
@@ -134,11 +135,29 @@ final class NetworkCommand {
                                     "The newest network file. It must be of the keepers of the one that came with the program.")
                     @Nullable
                     Path named,
+            @Option(
+                            names = "--fingerprint",
+                            paramLabel = "TEXT",
+                            description =
+                                    "The network's fingerprint, from someone you trust. Needed if the program came with no network file.")
+                    @Nullable
+                    String fingerprint,
             @Mixin Output output)
             throws Problem {
-        NetworkFile file = NetworkFiles.choose(
-                        NetworkFiles.packaged(), Optional.empty(), named, false, System.err::println)
+        Optional<NetworkFile> packaged = NetworkFiles.packaged();
+        NetworkFile file = NetworkFiles.choose(packaged, Optional.empty(), named, false, System.err::println)
                 .orElseThrow(() -> new Problem("This program came with no network file.", "Name one with --network."));
+        // Anyone can found a network, and sign anything as its keepers.
+        if (fingerprint == null && packaged.isEmpty()) {
+            throw new Problem(
+                    "This program came with no network file, so nothing shows that this one is not a forger's.",
+                    "Get the network's fingerprint from someone you trust, and give it with --fingerprint.");
+        }
+        if (fingerprint != null && !Pasted.token(fingerprint).equalsIgnoreCase(file.fingerprint())) {
+            throw new Problem(
+                    "The network file has another fingerprint, so it is forged or of another network.",
+                    "Do not run what came with it.");
+        }
         String getNewest = "Get the newest network file from a mirror, and name it with --network.";
         try {
             file.checkUnexpired(System.currentTimeMillis());

@@ -64,11 +64,18 @@ class NetworkCommandIT {
                 hollowmere network sign second --key keeper.key
                 hollowmere network draft third --after second --without bridges
                 hollowmere network sign third --key keeper.key
-                cp a.deb renamed; hollowmere network check renamed --network third
-                fails hollowmere network check b.deb --network third
+                cp a.deb renamed; hollowmere network check renamed --network third --fingerprint "$ours"
+                fails hollowmere network check renamed --network third
+                fails hollowmere network check renamed --network third --fingerprint "${ours%?}"
+                fails hollowmere network check b.deb --network third --fingerprint "$ours"
                 fails hollowmere tip open --network second --bridge second --use-mirror"""))
                 .containsSubsequence(
-                        "hollowmere-bridge:", "renamed is a.deb", "does not list b.deb", "never asked while a bridge")
+                        "hollowmere-bridge:",
+                        "renamed is a.deb",
+                        "not a forger's",
+                        "another fingerprint",
+                        "does not list b.deb",
+                        "never asked while a bridge")
                 .doesNotContain("secret");
         assertThat(NetworkFiles.read(work.resolve("third")).listing().bridges()).isEmpty();
     }
@@ -84,7 +91,7 @@ class NetworkCommandIT {
 
         assertThat(
                         shell(
-                                "fails hollowmere tip open --testnet --network expired; fails hollowmere network check expired --network expired"))
+                                "fails hollowmere tip open --testnet --network expired; fails hollowmere network check expired --network expired --fingerprint $ours"))
                 .containsSubsequence("refused: it expired on 1970-01-01", "--bootstrap", "vouches for nothing");
         try (Run router = Run.start(
                 "router",
@@ -104,6 +111,7 @@ class NetworkCommandIT {
         String start = """
                 set -e; cd "$0"; exec 2>&1; launcher=$1
                 hollowmere() { "$launcher" "$@"; }
+                ours=$(hollowmere network show network | sed -n 's/^Network *//p')
                 fails() { if "$@"; then exit 1; fi; }
                 """;
         try (Run bash = Run.program(
