@@ -59,9 +59,11 @@ Now a tunnel with no nearly full hop ends both. This is `everyday` with 200 rout
 | 200, with the cut | 36,000 | 0 | 2,313; 2,138; 3,574 | 20, 20, 16 |
 | 800, with the cut | 144,000 | 0 | 2,728; 2,434; 3,831 | 16 |
 
-At 27d5c07b, seeds 7101 to 7103 with 200 routers and the cut failed none, with a p99 of 1.7 to 2.3 s. With 60 routers, five of seeds 7101 to 7106 failed none. Seed 7104 has three subnets, and failed 2,935 of 3,084, nearly all with `no_capacity`.
+At 27d5c07b, seeds 7101 to 7103 with 200 routers and the cut failed none, with a p99 of 1.7 to 2.3 s. With 60 routers, five of seeds 7101 to 7106 failed none, as did seed 7101 with 800 and the cut. With 60, seed 7104 has three subnets, and failed 2,935 of 3,084, nearly all with `no_capacity`.
 
 The search from seed 1000 failed one of 150, which [is mended](../bugs/single-tunnel-has-no-route.md). From 2100 it failed 25 of 150, all first for a newer rule: a floodfill held both an unlisted router's record and [its backup](../bugs/floodfill-links-address-and-record.md).
+
+From 3000, with whole ranges cut off again, it failed 8 of 100: seven for that rule, and one for [a restart that found no room](../bugs/returning-range-finds-no-room.md). 200 seeds of the ordinary search, from 97000000, failed none.
 
 ## What is left
 
