@@ -18,6 +18,7 @@ import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
+import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.WitnessStore;
 import org.hollowmere.newsroom.source.SourcePages;
 import org.hollowmere.newsroom.web.LocalSite;
@@ -61,6 +62,25 @@ class ClientRouterTest {
                     .actual();
             assertThat(loop.submit(() -> loop.router().status().ready()).get()).isFalse();
             assertThat(router.hasJoined()).isTrue();
+        }
+    }
+
+    @Test
+    void aRouterThatHasFailedIsNotTakenForALostConnection() throws Exception {
+        try (var relays = new LoopbackRelays(5);
+                var router = ClientRouter.start(relays.cards(0, 3, 4), NO_PEERS)) {
+            var hosts = new HostGroup(router.openPatientTransport(), invitation);
+            RouterLoop loop = assertThat(router)
+                    .extracting("loop", type(RouterLoop.class))
+                    .actual();
+            loop.execute(() -> {
+                throw new IllegalStateException("a bug");
+            });
+            assertThat(Futures.completesWithin(loop.stopped(), Duration.ofMinutes(1)))
+                    .isTrue();
+
+            assertThatThrownBy(() -> hosts.viewDirectory(1))
+                    .hasMessage(Text.problem("router_stopped").getMessage());
         }
     }
 

@@ -92,7 +92,7 @@ public final class HostGroup {
         try {
             return network().now();
         } catch (IOException _) {
-            throw Text.problem("no_network");
+            throw whyNoTime();
         }
     }
 
@@ -100,7 +100,7 @@ public final class HostGroup {
         try {
             return network().today();
         } catch (IOException _) {
-            throw Text.problem("no_network");
+            throw whyNoTime();
         }
     }
 
@@ -359,6 +359,10 @@ public final class HostGroup {
         if (suspected == 0 || all.size() - suspected > 1) return;
         var _ = call(() -> client.greet(new Patience(
                 Assurance.TWO_HOSTS, Assurance.TWO_HOSTS, network().timeouts().straggler())));
+    }
+
+    private Problem whyNoTime() {
+        return Text.problem(network().hasStopped() ? "router_stopped" : "no_network");
     }
 
     private Problem whyNot(Quorum quorum) {

@@ -347,7 +347,7 @@ public final class Upload {
 
     private synchronized boolean isOver(ProgressListener listener) throws Problem {
         if (unreadable != null) throw unreadable;
-        if (finished) return true;
+        if (finished || hosts.network().hasStopped()) return true;
         if (proving) movedAt = Platform.current().nanoTime();
         int sent =
                 replicas.values().stream().mapToInt(each -> each.furthest).max().orElse(0);

@@ -48,6 +48,11 @@ public interface RpcTransport {
         return false;
     }
 
+    /** Whether its router has ended, so that no waiting can help. */
+    default boolean hasStopped() {
+        return false;
+    }
+
     /** Whether its line seems to drop packets of full size. It is only for telling the user why a call has failed. */
     default boolean losesLongPackets() {
         return false;

@@ -110,6 +110,11 @@ public final class StreamNetwork implements RpcTransport {
     }
 
     @Override
+    public boolean hasStopped() {
+        return loop.stopped().isDone();
+    }
+
+    @Override
     public boolean losesLongPackets() {
         return isKnownThat(() -> loop.router().status().losesLongPackets());
     }
