@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Currency;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Objects;
@@ -15,10 +16,22 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.hollowmere.web.browser.Resources;
 import org.hollowmere.web.compiler.Backport;
+import org.jspecify.annotations.Nullable;
 
 /** Methods of strings and properties. */
 public final class BrowserTextBackports {
     private BrowserTextBackports() {}
+
+    /** Every number's format asks for one, but none shows it. With the next, this leaves out 25 kB of compressed tables. */
+    @Backport(Currency.class)
+    public static @Nullable Currency getInstance(Locale locale) {
+        return null;
+    }
+
+    @Backport
+    public static String getSymbol(Currency currency, Locale locale) {
+        return currency.getCurrencyCode();
+    }
 
     @Backport(Long.class)
     public static long parseUnsignedLong(String text) {
