@@ -28,9 +28,9 @@ async function visitTwice() {
 }
 
 before(async () => {
-  await Promise.all([runOnJvm("network"), runOnJvm("monitors"), runOnJvm("collections"), runOnJvm("text"), visitTwice()]);
+  await Promise.all([runOnJvm("network"), runOnJvm("monitors"), runOnJvm("collections"), runOnJvm("streams"), runOnJvm("text"), visitTwice()]);
   const transcripts = Object.fromEntries(["tip", "replies"].map((part) => [part, readFileSync(join(folder, part), "utf8")]));
-  const page = readFileSync(join(target, "parity.html"), "utf8").replace("@SCHEMES@", "'none'").replace("@NETWORK@", JSON.stringify({ network: true, monitors: true, collections: true, text: true, ...transcripts }));
+  const page = readFileSync(join(target, "parity.html"), "utf8").replace("@SCHEMES@", "'none'").replace("@NETWORK@", JSON.stringify({ network: true, monitors: true, streams: true, collections: true, text: true, ...transcripts }));
   writeFileSync(join(folder, "page.html"), page);
   const browser = await launch("chromium");
   try {
@@ -61,6 +61,11 @@ test("every thread that waits for a monitor gets it", () => {
 test("each kind of collection does the same, under random operations", () => {
   assert.doesNotMatch(onJvm.collections, /threw/);
   assertSame("collections");
+});
+
+test("streams and arithmetic give the same results", () => {
+  assert.doesNotMatch(onJvm.streams, /threw/);
+  assertSame("streams");
 });
 
 test("files are told apart, and text is escaped, in the same way", () => {

@@ -16,6 +16,8 @@ public final class InTab {
                     reportOf("monitors", MonitorParity::run),
                     "collections",
                     reportOf("collections", CollectionsParity::run),
+                    "streams",
+                    reportOf("streams", StreamsParity::run),
                     "network",
                     reportOf("network", () -> new NetworkParity().run()),
                     "text",

@@ -12,7 +12,7 @@ import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.store.rpc.RpcTransport;
 
 /**
- * Prints the JVM's report of {@code network}, {@code monitors}, {@code collections} or {@code text}. {@code tip TESTNET FILE} and {@code replies TESTNET FILE}
+ * Prints the JVM's report of {@code network}, {@code monitors}, {@code collections}, {@code streams} or {@code text}. {@code tip TESTNET FILE} and {@code replies TESTNET FILE}
  * visit that network's newsroom, and also write the transcript.
  */
 public final class OnJvm {
@@ -24,6 +24,7 @@ public final class OnJvm {
                     case "network" -> new NetworkParity().run();
                     case "monitors" -> MonitorParity.run();
                     case "collections" -> CollectionsParity.run();
+                    case "streams" -> StreamsParity.run();
                     case "text" -> TextParity.run();
                     default -> record(arguments[0], Path.of(arguments[1]), Path.of(arguments[2]));
                 });

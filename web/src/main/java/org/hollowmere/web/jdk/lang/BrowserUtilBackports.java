@@ -10,6 +10,7 @@ import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,6 +20,7 @@ import org.hollowmere.web.jdk.util.concurrent.BrowserConcurrentHashMap$KeySetVie
 import org.hollowmere.web.jdk.util.stream.BrowserGatherer;
 import org.jspecify.annotations.Nullable;
 import org.teavm.classlib.java.util.stream.impl.TSimpleStreamImpl;
+import org.teavm.classlib.java.util.stream.impl.TSimpleStreamIterator;
 import org.teavm.classlib.java.util.stream.intimpl.TSimpleIntStreamImpl;
 import org.teavm.classlib.java.util.stream.longimpl.TSimpleLongStreamImpl;
 
@@ -103,6 +105,12 @@ public final class BrowserUtilBackports {
         var before = new ArrayList<>(list);
         for (int i = 0; i < before.size(); i++)
             list.set(Math.floorMod((long) i + distance, before.size()), before.get(i));
+    }
+
+    /** TeaVM's own stops wherever the stream pauses. */
+    @Backport
+    public static <T> void forEachRemaining(TSimpleStreamIterator<T> iterator, Consumer<? super T> action) {
+        while (iterator.hasNext()) action.accept(iterator.next());
     }
 
     /** TeaVM's own forgets what it has seen whenever the stream pauses, as it does after each part of a flatMap. */
