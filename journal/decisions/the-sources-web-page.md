@@ -60,15 +60,35 @@ The default stays 256: at six of nginx's connections each, 5,000 users would tak
 Four journeys in Firefox waited in vain for a receipt. A wake lock was the first guess, and concurrent requests for one all settled, so that was wrong. Two stalls came right after a download. The one that left a record showed that Send had never been pressed, probably because the downloads panel takes the keyboard. With the panel off, that test has passed in the one run that reached it.
 The other two were in a Send with files, and were [a hang of Firefox's](../bugs/send-stalls-in-firefox.md).
 
+## After a freeze
+
+A frozen tab's timeouts used to run out while it could do nothing. `Platform.nanoTime` and timed waits now use a clock that counts at most 3 s of any stop, as Linux's does not count a laptop's sleep. The router keeps the real clock, since its tunnels do expire.
+The gap between visits counts real time, and `CallWait` notices a stop by the date, because a sleeping phone's steady clock may stand still. The failure that this was meant to cure turned out to be [another bug](../bugs/tab-router-stops-at-a-nack.md), and the clock has not been measured by itself.
+
+## Size
+
+| change | bytes with gzip, before any network's cards |
+| --- | --- |
+| at first | 1,009,578 |
+| libsodium's code as a character for each byte, not base64; no comments in the sentences' files | 982,271 |
+| with the network file's code, and the day's changes to `core` | 1,002,901 |
+| without TeaVM's tables of currencies | 983,005 |
+| TeaVM's `SIMPLE` optimisation, in place of `ADVANCED` (not kept) | 1,175,794 |
+
+Seven tenths of it is Java. The next cut would be the code of relays and floodfills, which a `Router` reaches though a tab never runs it.
+
+## The network file
+
+The page holds the whole file, and so pins its keepers. Its own hash can therefore be only in the next edition. The packages have the page without any network, at the same path as a checkout, so `web` has one way to find it.
+
 ## What is left
 
-1. **Nobody else has tried to make it leak or lie**, and no real phone, Safari or Tor Browser has run it. Stretching a phrase takes about 400 MiB, which a phone may refuse.
-2. `sdk/web` has throwaway addresses and plain messages only: no lasting keys, drops or kinds of receipt, and no fault test.
-3. The page does not show what a picture's metadata said, or search text files for those names. That needs an EXIF reader that TeaVM can compile.
-4. The cleaner's findings and most of its verdicts are not translated. Neither are the causes in errors about cards and invitations, which are English in the code.
-5. The packages do not have the page, so `web` needs a checkout. No hash has been published, since there is no release or public network. A newsroom's tips page does not link to a web page.
+1. **No real phone, Safari, Tor Browser or screen reader has run it.** A tab still takes about 230 MiB at its peak, of which 64 are for [the phrase](a-phrase-that-a-phone-can-stretch.md).
+2. The page is within 2% of 1 MB with gzip, and a network file with 256 cards would take it over.
+3. `sdk/web` has throwaway addresses and plain messages only: no lasting keys, drops or kinds of receipt. It takes a list of cards, and no network file.
+4. The page does not show what a picture's metadata said, or search text files for those names. That needs an EXIF reader that TeaVM can compile.
+5. No hash has been published, since there is no release or public network. A newsroom's tips page does not link to a web page.
 6. A reply's file is held in memory until it is whole, and then saved.
-7. A large bridge has been measured once, with the JVM's clients, and not behind nginx or against real relays, whose limits for one subnet will bind first.
-8. After a minute's freeze in mid-upload, with a bridge and a host killed, the page said that the message may have arrived, and a second Send finished it. It would be kinder to go on.
-9. `web/check public` is not in `./check`. Its first test was corrected after its one run (the gap is 10:30), and has not run since. The demo's offer of the page has no test.
-10. A screen reader has not been tried. The pages are the program's, inside a frame with a title.
+7. A large bridge has been measured with the JVM's clients, and not against real relays, whose limits for one subnet will bind first.
+8. If a tab's router does fail, the page says so, but does not start another. A reload loses the draft, and costs the wait.
+9. TeaVM's and Firefox's bugs have not been reported to their makers.
