@@ -20,4 +20,4 @@ A SOCKS visitor with a steady downlink of 128 kbit/s fetched six files of 150 kB
 **Tried:** keeping an inbound tunnel whose long queue is at its guard, or which is busy. Of five failing seeds two passed, and one of two that had passed failed. It was not kept.
 
 **Fix.** [One window for all of a peer's leases](../decisions/one-admission.md#a-window-for-the-peer-for-narrow-downlinks), and a receiver that keeps the tunnels which queue for its own line.
-[Several senders at once](many-senders-overfill-a-narrow-line.md) can still overfill it.
+[Several senders at once](many-senders-overfill-a-narrow-line.md) can still overfill it, and [a few timeouts are left](rare-timeouts-on-the-narrowest-lines.md). The cure is shown in virtual time only.

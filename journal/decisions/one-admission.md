@@ -166,3 +166,21 @@ Only a lookup tells the live from the dead, and 128 kbit/s carry 17 requests a s
 
 **Tried:** a stream no longer counts for admission after its first miss. That accepted 334 and not 121, of which still none was live. And on 256 kbit/s it accepted 990 of 1,000, so that 2 or 3 live ones timed out behind them. It was not kept, and the judge was not changed.
 What was kept is two more levels in `LookupQueue`, so that all get a third and fourth request before any gets its eight.
+
+### Where it stands
+
+**`sim --explore --loads`, new seeds 10,001 to 13,000: 49 fail,** where the first day's code failed 29 of 400. In 37 it is the long list above. In [the other 12](../bugs/rare-timeouts-on-the-narrowest-lines.md) an accepted message fails.
+
+Simulated, 150 routers. Only seeds 12 and 13 of `everyday` compare this change with its parent; the other rows differ by other commits too. No message failed.
+
+| p50 and p99, ms | before | after |
+| --- | --- | --- |
+| `everyday`, seed 11 | 558; 1,171 | 568; 1,181 |
+| seed 12 | 624; 1,302 | 628; 1,301 |
+| seed 13 | 667; 1,380 | 666; 1,376 |
+| `outage`, seed 11, on a draft | 613; 2,303 | 624; 2,106 |
+| seed 12 | 653; 3,182 | 662; 3,135 |
+| `attachments`, 80 routers, seed 11 | 2,872; 11,907 | 2,913; 11,903 |
+
+Not reached: a network that never has enough CPU, [receipts as a surge begins](../bugs/goodput-falls-as-a-surge-begins.md), and downloads by SOCKS to a narrow line on real processes.
+In the surge's first ten seconds, the crowd's publications take 120 to 140 kB/s and its builds more, while ordinary messages fall to a third or less. Neither has a window, so that is where to look.

@@ -1,0 +1,19 @@
+# A burst on a very narrow line can still lose an accepted message to its deadline
+
+    Findings: new
+    Status: open
+    Test: sim --explore --loads --seed 10682
+    Found by: the search of loads
+
+Twelve of the seeds 10,001 to 13,000 fail so. Every failure is explicit.
+
+| seeds | the burst |
+| --- | --- |
+| 10682, 11347, 11778, 11794, 12129 | long messages to a downlink of 128 kbit/s, and once 500 |
+| 11569, 12554, 12852, 12925 | 100 or 500 new streams to a downlink of 128 kbit/s |
+| 11922, 12747 | uploads on an unstated line of 128 kbit/s |
+| 11226 | one live address among 1,000 offline ones, on 500 kbit/s |
+
+Only 10682 was traced. One stream sent nothing for 12 s while newer ones to the same peer did, and its last two fragments then met timeouts of 11 s. The first window alone is ten seconds of such a line.
+
+**To try.** Let a late transfer keep the peer's window from newer ones, when its own lease's window is shut.
