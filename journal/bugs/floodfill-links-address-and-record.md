@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: FloodfillRecordsTest (`norDoItsCards` is expected to fail), scenarios/regressions/holders-among-replicas.json
+    Test: FloodfillRecordsTest (two are expected to fail), scenarios/regressions/holders-among-replicas.json
     Found by: a model that saw both in floodfills' memory at 4498513b, and another that looked for the link
 
 It is mended for holders of backups and for guards. It is open for contact cards, at a router's first start.
@@ -35,6 +35,9 @@ So whoever seized a floodfill had the IP address beside that day's blinded key, 
 | A guard whose role had changed. Only the guards of the destination's own outbound tunnels were passed over | An unlisted router shows no record or lookup to the first hop of any of its tunnels |
 | Such a guard that carried nothing, but stayed a proxy for good | It is let go while two others are up |
 
+**The first version missed two cases**, which the new judge showed in 7 of 38 seeds of `--explore --ranges`. A guard that a new network had outgrown was no longer passed over, though it still carried tunnels. And a former holder was told to forget only if its role had changed by the time that it was let go.
+Six of the seven no longer fail (`HostingRangesTest`). The seventh is below.
+
 The rule for holders goes by the public role. To pass over the router's own holders instead would have kept them all. But a floodfill that knows an address would then see that it never gets that record, and so that it holds that router's backup, without waiting for a restart.
 
 The simulator's judge now looks for a backup beside its router's record (`paired`, in [the history](../../docs/history.md)). It excuses a pair for 60 s after a router has come or gone.
@@ -45,6 +48,7 @@ If it loses its disk while its cards and all those holders are dead, [it does no
 ## What is left
 
 - **After the roles have moved**, a former holder has both for up to a minute, and has an idle link for a minute or two more.
+- **If its link has failed meanwhile**, as in a partition, the backup cannot be taken back, and it has both for five minutes: `norOneThatWasCutOffMeanwhile`, and `./hollowmere sim --explore --ranges --seed 2021 --out out/cut`. That link ended at the partition and not with the record, so the linker above would not pair them. The judge does not excuse it.
 - **A card that is a replica** has the link when the first record comes, and keeps it for up to ten minutes. That is at a start without guards: the first, or one with an empty disk. `router --client` keeps its cards for that whole run.
   It also asks a card for a record if no other replica gives one. Cards that are no floodfills avoid all of this.
 

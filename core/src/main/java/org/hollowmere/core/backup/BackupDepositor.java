@@ -243,11 +243,12 @@ final class BackupDepositor {
     /** A holder must be alive to return its list, so a list that names the holder always leads to a live peer. */
     private void deposit() {
         List<Link> holders = holders();
-        for (Link former : deposits.keySet()) {
-            if (!holders.contains(former) && former.isAlive() && !mayHold(contactOf(former)))
-                former.send(new byte[] {BackupFormat.WITHDRAW});
+        // A former holder has its list for as long as its link lives, and may be given records only later.
+        for (Link former : List.copyOf(deposits.keySet())) {
+            if (holders.contains(former) || (former.isAlive() && mayHold(contactOf(former)))) continue;
+            if (former.isAlive()) former.send(new byte[] {BackupFormat.WITHDRAW});
+            deposits.remove(former);
         }
-        deposits.keySet().retainAll(holders);
         for (Link holder : holders) {
             Deposit last = deposits.get(holder);
             boolean due = last == null || env.now() >= last.renewAt;

@@ -52,6 +52,24 @@ class FloodfillRecordsTest {
         assertThat(withBoth(holders, "link", server)).isEmpty();
     }
 
+    /** A backup can be taken back only on the link that brought it, and is kept for five minutes if that fails. */
+    @Test
+    @ExpectedToFail("journal/bugs/floodfill-links-address-and-record.md")
+    void norOneThatWasCutOffMeanwhile() {
+        var network = new VirtualNetwork(14, 0);
+        Machine server = start(network);
+        network.run(60_000);
+        List<Machine> lowestFirst = network.floodfillsByPosition();
+        List<Machine> cutOff = lowestFirst.subList(4, 5);
+        cutOff.forEach(holder -> network.cutOff.add(holder.endpoint));
+        lowestFirst.subList(7, 14).forEach(floodfill -> network.evict(floodfill.endpoint));
+        network.run(20_000);
+        network.cutOff.clear();
+        network.run(120_000);
+
+        assertThat(withBoth(cutOff, "peer_backup", server)).isEmpty();
+    }
+
     @Test
     void noneButItsCardsHasALinkWithItWhenItsRecordFirstComes() {
         var network = new VirtualNetwork(14, 0);

@@ -21,6 +21,13 @@ class HostingRangesTest {
         assertThat(explorer.run(RandomRanges.draw(seed)).problems()).isEmpty();
     }
 
+    /** In 2005 a guard that had been dropped still carried tunnels. In 2000 a former holder was given records only later. */
+    @ParameterizedTest
+    @ValueSource(longs = {2000, 2005})
+    void noFloodfillHoldsABackupBesideItsRoutersRecord(long seed) throws Exception {
+        assertThat(explorer.run(RandomRanges.draw(seed)).problems()).noneMatch(it -> it.startsWith("linkage"));
+    }
+
     /** The relays span four subnets, and one of the two that are no far ends has a single relay. */
     @Test
     void noRelayAtHomeHasToBeOnEveryPath() throws Exception {

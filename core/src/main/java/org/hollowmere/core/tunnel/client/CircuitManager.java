@@ -2,6 +2,7 @@ package org.hollowmere.core.tunnel.client;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -72,6 +73,9 @@ public final class CircuitManager {
     private final ProvisionalPaths provisionalPaths;
     private final ExpiringMap<Long, Boolean> formerFarEnds;
     private final Set<Circuit> all = new LinkedHashSet<>();
+    /** How many of those begin at each relay. A guard that has been dropped carries its tunnels until they expire. */
+    private final Map<Endpoint, Integer> firstHops = new LinkedHashMap<>(4);
+
     private final LongObjectHashMap<Circuit> byId = new LongObjectHashMap<>();
     private final Map<TunnelObserver.BuildResult, Long> results = new EnumMap<>(TunnelObserver.BuildResult.class);
 
@@ -215,8 +219,7 @@ public final class CircuitManager {
     /** See {@link Tunnels#hidesBehind}. */
     boolean hidesBehind(Contact router) {
         return selector.policy().exposure() != null
-                && guards.has(router)
-                && all.stream().anyMatch(circuit -> circuit.wasBuilt() && circuit.hasGuard(router));
+                && firstHops.keySet().stream().anyMatch(hop -> roles().operatorOf(hop) == roles().operatorOf(router));
     }
 
     /** While a witness may be a far end of the peer, and so see it answer, no call is safe through anyone. */
@@ -316,6 +319,7 @@ public final class CircuitManager {
         buildListener.run();
         provisionalPaths.onPathDrawn();
         all.add(circuit);
+        firstHops.merge(hops.getFirst().endpoint(), 1, Integer::sum);
         byId.put(circuit.id, circuit);
         return circuit;
     }
@@ -337,7 +341,8 @@ public final class CircuitManager {
     }
 
     void forget(Circuit circuit) {
-        all.remove(circuit);
+        if (all.remove(circuit))
+            firstHops.computeIfPresent(circuit.hops.getFirst().endpoint(), (_, count) -> count == 1 ? null : count - 1);
         byId.remove(circuit.id);
         if (circuit.wasBuilt()) formerFarEnds.put(farEndSubnet(circuit), true);
     }
