@@ -366,6 +366,24 @@ class MailboxStoriesTest {
     }
 
     @Test
+    void butNothingIsStoredBehindItSinceThatCouldOvertakeTheOriginal() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            assertThat(router.readAll(token).shown).isEmpty();
+            store(streamTo(router), "first", "key");
+            setFreeSpaceOfTwo(11L << 20);
+            MailRouter.Inflow stream = streamTo(router);
+            store(stream, "again", "key");
+            setFreeSpaceOfTwo(SimDisk.PLENTY);
+
+            var _ = send(stream, "next", "", 20);
+
+            world.await("the refusal", () -> !stream.isOpen());
+            assertThat(texts(router.readAll(token))).containsExactly("first");
+        });
+    }
+
+    @Test
     void norAfterARestart() throws Exception {
         tell(() -> {
             MailRouter router = opened();

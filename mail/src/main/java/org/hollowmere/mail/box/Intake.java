@@ -1,15 +1,14 @@
 package org.hollowmere.mail.box;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.hollowmere.mail.box.MailStore.Arrival;
@@ -22,9 +21,12 @@ import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StoredLetter;
 import org.hollowmere.node.Deadline;
+import org.jspecify.annotations.Nullable;
 
 /** One batch of new mail on its way to the storage. */
 final class Intake {
+    private static final Set<Verdict> LACKS_ROOM = Set.of(Verdict.OVER_QUOTA, Verdict.DISK_FULL, Verdict.REVOKED);
+
     private final MailStorage storage;
     private final OwnRecords own;
     private final Ledger ledger;
@@ -54,8 +56,7 @@ final class Intake {
         var failures = new HashMap<String, StorageFailure>();
         try {
             long earliestEpoch = Math.max(Import.EPOCH, storage.newestEpoch()) + 1;
-            Set<Arrival> repeats = repeatsAmong(arrivals);
-            for (Arrival arrival : arrivals) add(arrival, repeats.contains(arrival), earliestEpoch);
+            for (Arrival arrival : arrivals) add(arrival, earliestEpoch);
             if (!parcels.isEmpty()) write(failures);
         } catch (StorageFailure e) {
             for (String stream : byStream.keySet()) failures.put(stream, e);
@@ -74,6 +75,11 @@ final class Intake {
                                 .position());
         }
         failures.values().stream().findAny().ifPresent(onTrouble);
+        try {
+            confirmResendsWithoutRoom(arrivals);
+        } catch (StorageFailure e) {
+            onTrouble.accept(e);
+        }
         return verdicts;
     }
 
@@ -81,31 +87,63 @@ final class Intake {
         return parcels;
     }
 
-    /** Those that need not be stored. Hosts may have lost an unread original in a break of which this run has not heard. */
-    private Set<Arrival> repeatsAmong(List<Arrival> arrivals) throws StorageFailure {
-        Set<Arrival> repeats = Collections.newSetFromMap(new IdentityHashMap<>());
-        var originals = new TreeMap<Position, List<Arrival>>();
-        for (Arrival arrival : arrivals) {
-            if (arrival.key().length == 0) continue;
-            Key key = Key.of(MessageKey.digest(arrival.stored().from(), arrival.key()), networkTime, false);
-            // Until the facts are listed, that may itself be a repeat, which does not prolong its key.
-            Position original = ledger.hasListed() ? ledger.originalOf(key) : null;
-            if (ledger.isDone(key)) repeats.add(arrival);
-            else if (original != null)
-                originals.computeIfAbsent(original, _ -> new ArrayList<>()).add(arrival);
+    /**
+     * Hosts are offered a resend of unread mail, so that what follows it on its stream waits until the original has been shown. If they
+     * have no room, the original's receipt counts for it, and its stream takes no new mail. They may have lost an unread original in a
+     * break of which this run has not heard, so they are asked.
+     */
+    private void confirmResendsWithoutRoom(List<Arrival> arrivals) throws StorageFailure {
+        var originals = new TreeMap<Integer, Position>();
+        for (int i = 0; i < arrivals.size(); i++) {
+            Position original = LACKS_ROOM.contains(verdicts.get(i)) ? originalOf(keyOf(arrivals.get(i))) : null;
+            if (original != null) originals.put(i, original);
         }
-        storage.notOnTwo(List.copyOf(originals.keySet())).forEach(originals::remove);
-        originals.values().forEach(repeats::addAll);
-        return repeats;
+        var lost = new HashSet<>(storage.notOnTwo(List.copyOf(new TreeSet<>(originals.values()))));
+        var ended = new HashSet<String>();
+        for (int i = 0; i < arrivals.size(); i++) {
+            Arrival arrival = arrivals.get(i);
+            Verdict verdict = verdicts.get(i);
+            if (verdict == Verdict.SAFE || ended.contains(arrival.stored().stream())) continue;
+            boolean isKnown = originals.containsKey(i) ? !lost.contains(originals.get(i)) : isDone(keyOf(arrival));
+            if (isKnown && LACKS_ROOM.contains(verdict)) {
+                arrival.inflow().refusal().set(verdict);
+                verdicts.set(i, Verdict.SAFE);
+            } else {
+                ended.add(arrival.stored().stream());
+            }
+        }
     }
 
-    private void add(Arrival arrival, boolean isRepeated, long earliestEpoch) {
+    private @Nullable Key keyOf(Arrival arrival) {
+        byte[] digest = MessageKey.digest(arrival.stored().from(), arrival.key());
+        return digest.length == 0 ? null : Key.of(digest, networkTime, false);
+    }
+
+    private boolean isDone(@Nullable Key key) {
+        return key != null && ledger.isDone(key);
+    }
+
+    /** Until the facts are listed, that may itself be a repeat, which does not prolong its key. */
+    private @Nullable Position originalOf(@Nullable Key key) {
+        return key != null && ledger.hasListed() && !ledger.isDone(key) ? ledger.originalOf(key) : null;
+    }
+
+    private void add(Arrival arrival, long earliestEpoch) {
         StoredMessage message = arrival.stored();
         byte[] digest = MessageKey.digest(message.from(), arrival.key());
+        Key key = keyOf(arrival);
+        boolean hasOriginal = originalOf(key) != null;
+        // A file shows its mail in the order in which it came, so nothing overtakes an original there.
+        boolean isRepeated = isDone(key) || (hasOriginal && !storage.isRemote());
+        Verdict refusal = arrival.inflow().refusal().get();
+        if (refusal != null) {
+            verdicts.add(refusal);
+            return;
+        }
         Verdict verdict = Verdict.SAFE;
         if (broken.contains(message.stream())) verdict = Verdict.SKIPPED;
         else if (arrival.deadline().millisLeft() < MailStore.SYNC_MARGIN_MILLIS) verdict = Verdict.LATE;
-        else if (digest.length > 0 && !isRepeated && !quota.admit(message.from(), networkTime))
+        else if (digest.length > 0 && !isRepeated && !hasOriginal && !quota.admit(message.from(), networkTime))
             verdict = Verdict.TOO_MANY_KEYS;
 
         if (verdict != Verdict.SAFE) {

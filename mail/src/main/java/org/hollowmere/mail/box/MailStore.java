@@ -59,10 +59,15 @@ public final class MailStore implements AutoCloseable {
      * @param readerCameAt if a reader chose the label, the network's time at which it connected. Otherwise 0.
      * @param header that of its first message
      * @param lastParcel the last that was confirmed
+     * @param refusal why a resend that has had its receipt was not stored. Nothing may be stored behind that one.
      */
-    public record Inflow(long readerCameAt, byte[] header, AtomicReference<Position> lastParcel) {
+    public record Inflow(
+            long readerCameAt,
+            byte[] header,
+            AtomicReference<Position> lastParcel,
+            AtomicReference<@Nullable Verdict> refusal) {
         public Inflow(long readerCameAt, byte[] header) {
-            this(readerCameAt, header, new AtomicReference<>(Position.START));
+            this(readerCameAt, header, new AtomicReference<>(Position.START), new AtomicReference<>());
         }
     }
 

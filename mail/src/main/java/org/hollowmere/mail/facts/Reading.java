@@ -1,9 +1,11 @@
 package org.hollowmere.mail.facts;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Predicate;
@@ -284,11 +286,9 @@ public final class Reading implements AutoCloseable {
     /** Last, and one at a time. A pick that only waits for other picks will come. One behind a missing letter may not. */
     private boolean giveUpDeadlock() {
         return ledger.think(_ -> {
-            for (var streams = deadlocked.entrySet().iterator(); streams.hasNext(); ) {
-                var it = streams.next();
-                Facts.Copy pick = it.getValue();
-                long stream = it.getKey();
-                streams.remove();
+            while (!deadlocked.isEmpty()) {
+                long stream = endOfWaits(deadlocked.keySet().iterator().next());
+                Facts.Copy pick = Objects.requireNonNull(deadlocked.remove(stream));
                 if (progress.hasShown(pick.key()) || !progress.waiting().has(stream)) continue;
                 progress.giveUp(pick, deadlocked.containsKey(pick.name().stream()));
                 progress.due().add(stream);
@@ -299,6 +299,15 @@ public final class Reading implements AutoCloseable {
             lacksLetter = heads.stream().anyMatch(Progress.Waiting::isPreviousStored);
             return false;
         });
+    }
+
+    /** Follows waits for picks to the last stream, or into a cycle. A stream that only waits behind that keeps its order. */
+    private long endOfWaits(long stream) {
+        for (var met = new HashSet<Long>(); met.add(stream); ) {
+            long next = Objects.requireNonNull(deadlocked.get(stream)).name().stream();
+            if (deadlocked.containsKey(next)) stream = next;
+        }
+        return stream;
     }
 
     /** The first waiting letter of some streams. */

@@ -288,6 +288,24 @@ class ReadingTest {
 
     @Test
     void picksThatWaitForEachOtherKeepTheirNames() throws Exception {
+        pickCrosswise();
+
+        Run run = run();
+        assertThat(run.read()).containsExactlyInAnyOrder("k1", "k2");
+        assertThat(run.shown)
+                .map(Showing::name)
+                .containsExactlyInAnyOrder(new MessageName(1, 1), new MessageName(2, 1));
+    }
+
+    @Test
+    void aStreamThatOnlyWaitsBehindThemKeepsItsOrder() throws Exception {
+        pickCrosswise();
+        new Sender(hosts, 0, true).send("k1", "next");
+
+        assertThat(run().read()).containsSubsequence("k1", "next");
+    }
+
+    private void pickCrosswise() throws Exception {
         List<StoredLetter> one = List.of(first.send("k1"), first.send("k2"));
         List<StoredLetter> other = List.of(again.send("k2"), again.send("k1"));
         for (StoredLetter last : List.of(one.getLast(), other.getLast())) {
@@ -295,12 +313,6 @@ class ReadingTest {
                     1, Objects.requireNonNull(last.messages().getFirst().key()), new MessageName(last.stream(), 1));
             hosts.new View().write(List.of(new Fact.Pick(last.position(), last.stream(), 1, 1, List.of(copy))));
         }
-
-        Run run = run();
-        assertThat(run.read()).containsExactlyInAnyOrder("k1", "k2");
-        assertThat(run.shown)
-                .map(Showing::name)
-                .containsExactlyInAnyOrder(new MessageName(1, 1), new MessageName(2, 1));
     }
 
     @Test
