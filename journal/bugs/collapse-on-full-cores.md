@@ -73,4 +73,4 @@ Packets were then 3,490 to 4,197 a second. Only `RebuildStormTest`'s own seed wa
 
 **Still not done.** Neither 446 nor 40,000 real routers were run again. Each layer still has its own budget for retries. And a starved router still reads stale packets: in the simulator the busiest fell over a minute behind.
 
-**Since then,** routers [do less as soon as their cores are full](../decisions/doing-less-on-full-cores.md). That entry has runs of 1,000 real routers, and what still fails.
+**Since then,** routers [do less as soon as their cores are full](../decisions/doing-less-on-full-cores.md). They also [rest between turns](../decisions/resting-on-full-cores.md). That entry has the latest runs of 1,000 real routers, and what is left.

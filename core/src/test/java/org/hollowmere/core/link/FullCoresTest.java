@@ -36,6 +36,19 @@ class FullCoresTest {
     }
 
     @Test
+    void itDoesLessOnlyAfterFiveBadSecondsOrALastingWaitOfOverFourTimes() {
+        report(4, 800, 100);
+        assertThat(cores.areOverfull()).isFalse();
+        report(1, 800, 100);
+        assertThat(cores.areOverfull()).isTrue();
+
+        report(60, 440, 100);
+        assertThat(cores.areOverfull()).isFalse();
+        report(60, 460, 100);
+        assertThat(cores.areOverfull()).isTrue();
+    }
+
+    @Test
     void aQuietRouterDoesNotRestButAllowsForThoseThatDo() {
         report(60, 800, 20);
         assertThat(cores.restMillis()).isZero();
