@@ -41,6 +41,11 @@ class GuidesIT {
     }
 
     @Test
+    void shareFiles() throws Exception {
+        assertThat(follow("share-files.md")).contains("The ledger is real.");
+    }
+
+    @Test
     void hostAChatRoomOrAForum() throws Exception {
         assertThat(follow("host-a-chat-room-or-forum.md")).contains("<alice> Is this thing on?", "Forum");
     }

@@ -46,10 +46,16 @@ final class FileOptions {
 
     /** Fails if a file is held back, and nobody at the terminal agrees. The cleaned copies last until the process ends. */
     List<Attachment> prepare(List<Path> paths, Output output) throws Problem {
-        return prepare(
-                paths,
-                output,
-                warning -> !Terminal.declines(warning, Text.of("file_send_anyway"), Text.of("source_yes")));
+        return prepare(paths, output, FileOptions::agreesAtTerminal);
+    }
+
+    /** The same, without the limits of a letter. */
+    List<Attachment> prepareForShare(List<Path> paths, Output output) throws Problem {
+        return screenAll(localFiles(paths), output, FileOptions::agreesAtTerminal);
+    }
+
+    boolean keepsNames() {
+        return keepNames;
     }
 
     /** For a command that has another use for the terminal. */
@@ -58,11 +64,25 @@ final class FileOptions {
     }
 
     List<Attachment> prepare(List<Path> paths, Output output, Predicate<String> agrees) throws Problem {
-        var originals = new ArrayList<LocalFile>();
-        for (Path path : paths) originals.add(LocalFile.of(path));
+        List<LocalFile> originals = localFiles(paths);
         JoinedFiles.checkLimits(
                 originals.size(),
                 originals.stream().mapToLong(LocalFile::length).sum());
+        return screenAll(originals, output, agrees);
+    }
+
+    private static List<LocalFile> localFiles(List<Path> paths) throws Problem {
+        var files = new ArrayList<LocalFile>();
+        for (Path path : paths) files.add(LocalFile.of(path));
+        return files;
+    }
+
+    private static boolean agreesAtTerminal(String warning) {
+        return !Terminal.declines(warning, Text.of("file_send_anyway"), Text.of("source_yes"));
+    }
+
+    private List<Attachment> screenAll(List<LocalFile> originals, Output output, Predicate<String> agrees)
+            throws Problem {
         try (var cleaner = new MetadataCleaner()) {
             Runtime.getRuntime().addShutdownHook(new Thread(cleaner::close));
             var all = new ArrayList<Screening>();

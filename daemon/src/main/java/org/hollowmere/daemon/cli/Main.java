@@ -38,6 +38,8 @@ public final class Main {
             TipCommand.class,
             DeskCommand.class,
             ChatCommand.class,
+            ShareCommand.class,
+            GetCommand.class,
             NewsroomCommand.class,
             MailHostsCommand.class,
             RouterCommand.class,
@@ -71,6 +73,8 @@ public final class Main {
         if (arguments.length > 2
                 && Set.of("tip send", "tip replies", "desk reply").contains(arguments[0] + " " + arguments[1]))
             OwnArguments.hideLast(arguments.length - 2);
+        if (arguments.length > 1 && Set.of("share", "get").contains(arguments[0]))
+            OwnArguments.hideLast(arguments.length - 1);
         System.exit(run(OperatingSystem.current().arguments(Main.class, arguments)));
     }
 

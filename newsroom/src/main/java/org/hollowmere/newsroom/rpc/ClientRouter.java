@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -15,6 +16,7 @@ import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Router;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Invitation;
@@ -65,6 +67,15 @@ public final class ClientRouter implements AutoCloseable {
         Running launch() throws Problem;
     }
 
+    /** A destination that has just been opened, with the future that says when it can be used. */
+    public record Opening<T>(T destination, CompletableFuture<Void> ready, Runnable close) {}
+
+    /** Runs on the router's thread. */
+    @FunctionalInterface
+    public interface Opener<T> {
+        Opening<T> open(RouterLoop loop) throws Refused;
+    }
+
     private final BootstrapOptions joining;
     private final Launcher launcher;
     private final Duration firstAnswer;
@@ -92,10 +103,15 @@ public final class ClientRouter implements AutoCloseable {
     /** For a program that may start several routers, one after another. */
     public static ClientRouter start(BootstrapOptions joining, byte[] savedPeers, WitnessStore witnesses)
             throws Problem {
-        Line line = knowsIpv6 -> joining.bridges().isEmpty()
-                ? Machine.linked().udpForClient(knowsIpv6)
-                : BridgeTransport.open(joining.bridges(), knowsIpv6);
-        return new ClientRouter(joining, () -> launch(joining, savedPeers, witnesses, line, Harness.NONE));
+        return new ClientRouter(
+                joining, () -> launch(joining, false, savedPeers, witnesses, lineOf(joining), Harness.NONE));
+    }
+
+    /** For a program that waits to be called. It is what {@code router --client} is. */
+    public static ClientRouter startToPublish(BootstrapOptions joining, byte[] savedPeers) throws Problem {
+        return new ClientRouter(
+                joining,
+                () -> launch(joining, true, savedPeers, WitnessStore.inMemory(), lineOf(joining), Harness.NONE));
     }
 
     /** For the lab, whose emulated line is at a known address. Only a testnet allows that. */
@@ -104,14 +120,19 @@ public final class ClientRouter implements AutoCloseable {
         if (!joining.testnet()) throw new IllegalArgumentException("a harness needs a testnet");
         return new ClientRouter(
                 joining,
-                () -> launch(joining, new byte[0], WitnessStore.inMemory(), _ -> UdpSocket.bind(address), harness));
+                () -> launch(
+                        joining, false, new byte[0], WitnessStore.inMemory(), _ -> UdpSocket.bind(address), harness));
     }
 
     private static Running launch(
-            BootstrapOptions joining, byte[] savedPeers, WitnessStore witnesses, Line line, Harness harness)
+            BootstrapOptions joining,
+            boolean publishes,
+            byte[] savedPeers,
+            WitnessStore witnesses,
+            Line line,
+            Harness harness)
             throws Problem {
         byte[] earlierWitnesses = witnesses.load();
-        Internet internet = internetOf(joining);
         List<RouterInfo> cards = cardsOf(joining);
         if (savedPeers.length == 0) checkCards(joining);
         try {
@@ -119,12 +140,7 @@ public final class ClientRouter implements AutoCloseable {
                     .joinThrough(cards, savedPeers)
                     .harness(harness);
             Transport transport = line.open(builder.needsIpv6());
-            RouterLoop loop = builder.build(
-                    transport,
-                    endpoint -> joining.testnet() && areOnOneMachine(cards)
-                            ? RouterConfig.client(
-                                    endpoint, internet, joining.upKbit(), RouterConfig.DEFAULT_MAX_TUNNELS)
-                            : RouterConfig.errand(endpoint, internet, joining.upKbit()));
+            RouterLoop loop = builder.build(transport, endpoint -> config(endpoint, joining, cards, publishes));
             var writer = new WitnessWriter(witnesses, Thread::startVirtualThread);
             // Before the first turn, or a checkpoint could replace the earlier witnesses without naming them.
             restore(earlierWitnesses, loop.router());
@@ -135,6 +151,23 @@ public final class ClientRouter implements AutoCloseable {
         } catch (IOException _) {
             throw Text.problem("no_network");
         }
+    }
+
+    private static Line lineOf(BootstrapOptions joining) {
+        return knowsIpv6 -> joining.bridges().isEmpty()
+                ? Machine.linked().udpForClient(knowsIpv6)
+                : BridgeTransport.open(joining.bridges(), knowsIpv6);
+    }
+
+    private static RouterConfig config(
+            Endpoint endpoint, BootstrapOptions joining, List<RouterInfo> cards, boolean publishes) {
+        Internet internet = internetOf(joining);
+        RouterConfig personal =
+                RouterConfig.client(endpoint, internet, joining.upKbit(), RouterConfig.DEFAULT_MAX_TUNNELS);
+        if (joining.testnet() && areOnOneMachine(cards)) return personal;
+        return publishes
+                ? personal.withMaxTunnelsPerAddress(RouterConfig.TUNNELS_OF_HIDDEN_ADDRESS)
+                : RouterConfig.errand(endpoint, internet, joining.upKbit());
     }
 
     /** Refuses cards that no router without saved peers would start with. */
@@ -183,8 +216,16 @@ public final class ClientRouter implements AutoCloseable {
 
     /** The same, for a caller that can wait while it {@linkplain StreamNetwork#lacksSafeRoute makes no call}. */
     public StreamNetwork openPatientTransport() throws Problem {
+        return join(running -> {
+            var network = new StreamNetwork(running, Seed.generate(new SecureRandom()), null);
+            return new Opening<>(network, network.ready(), network::close);
+        });
+    }
+
+    /** Opens a destination, and waits until it is ready. If no router answers, it may ask a mirror, and open another. */
+    public <T> T join(Opener<T> opener) throws Problem {
         try {
-            return awaitTunnels();
+            return awaitTunnels(opener);
         } catch (Problem e) {
             boolean lacksRouters = e.key().equals("udp_blocked") || (e.key().equals("no_network") && !hasJoined());
             if (!lacksRouters || !joining.mayAskMirror()) throw e;
@@ -192,7 +233,7 @@ public final class ClientRouter implements AutoCloseable {
             if (!joining.network().userAllowsMirror()) throw Text.problem(STRANDED);
             joining.network().refreshFromMirror();
             relaunch();
-            return awaitTunnels();
+            return awaitTunnels(opener);
         }
     }
 
@@ -203,14 +244,14 @@ public final class ClientRouter implements AutoCloseable {
         witnesses = next.witnesses;
     }
 
-    private StreamNetwork awaitTunnels() throws Problem {
-        StreamNetwork network = onLoop(this::openDestination).orElseThrow(() -> Text.problem("router_stopped"));
+    private <T> T awaitTunnels(Opener<T> opener) throws Problem {
+        Opening<T> opening = onLoop(() -> open(opener)).orElseThrow(() -> Text.problem("router_stopped"));
         try {
-            if (!Futures.completesWithin(network.ready(), firstAnswer) && !onLoop(this::hasHeardAnybody))
+            if (!Futures.completesWithin(opening.ready(), firstAnswer) && !onLoop(this::hasHeardAnybody))
                 throw new IOException("silence");
-            Futures.await(network.ready(), StreamNetwork.JOIN_TIMEOUT.minus(firstAnswer));
+            Futures.await(opening.ready(), StreamNetwork.JOIN_TIMEOUT.minus(firstAnswer));
         } catch (IOException _) {
-            network.close();
+            opening.close().run();
             Problem why = onLoop(this::whyNoTunnels);
             // It has tried peers of any role. If it saw the line come up, they would all count against the next router.
             if (!onLoop(this::hasHeardAnybody)) stop();
@@ -221,7 +262,7 @@ public final class ClientRouter implements AutoCloseable {
                 .onNetworkTime(onLoop(() ->
                         loop.router().clock().isSynchronised() ? loop.router().networkTime() : 0));
         witnesses.flush(); // Those who have seen it start must be on record, however slow the disk is.
-        return network;
+        return opening.destination();
     }
 
     public boolean isRunning() {
@@ -314,9 +355,9 @@ public final class ClientRouter implements AutoCloseable {
                 .count();
     }
 
-    private Optional<StreamNetwork> openDestination() {
+    private <T> Optional<Opening<T>> open(Opener<T> opener) {
         try {
-            return Optional.of(new StreamNetwork(loop, Seed.generate(new SecureRandom()), null));
+            return Optional.of(opener.open(loop));
         } catch (Refused _) {
             return Optional.empty();
         }

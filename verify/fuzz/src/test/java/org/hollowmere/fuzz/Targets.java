@@ -26,6 +26,7 @@ import org.hollowmere.daemon.bytes.AddressTarget;
 import org.hollowmere.daemon.bytes.ByteStreamTarget;
 import org.hollowmere.daemon.sam.SamTarget;
 import org.hollowmere.daemon.serve.ServiceTarget;
+import org.hollowmere.daemon.share.ShareTarget;
 import org.hollowmere.daemon.socks.SocksTarget;
 import org.hollowmere.daemon.traffic.TrafficTarget;
 import org.hollowmere.mail.box.MailFileTarget;
@@ -73,6 +74,7 @@ enum Targets {
     RECORDS(RecordTarget::new),
     SAM(SamTarget::new),
     SAVED_PEERS(SavedPeersTarget::new),
+    SHARES(ShareTarget::new),
     SIGNED_RECORDS(() -> new AnyOf(new SignedRecordTarget(), new HostedMailTarget(), new RenewalTarget())),
     SOCKS(SocksTarget::new),
     STORE(() -> new AnyOf(new StoreTarget())),
