@@ -22,3 +22,6 @@ Every failure was explicit: 43 `no_capacity`, 16 `timeout` and 11 `peer_full`. O
 
 **Tried in virtual time.** A stranger stalled a link, left 7,560 frames for it, and dialled 24,000 more from the same address in 40 s, beside an honest tunnel. The relay evicted 18,438 links, passed on all 2,072 honest cells, and counted none as dropped.
 So those steps alone do not explain the count. A crowded subnet loses first the links that were heard longest ago, so the stalled one would go only by chance. The siege itself was not run again.
+
+**Run whole again,** with [the second day's admission](../decisions/one-admission.md#the-second-day), seed 81004, on four cores: every row was kept. All 600 messages and 120 visits succeeded, no reserved cell was dropped, and 48,156 links were evicted. The peak was 957 MiB.
+A run of six minutes the day before was clean too. It stays open only because the first failure was never traced, so no change is known to have cured it.
