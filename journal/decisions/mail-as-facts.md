@@ -61,7 +61,7 @@ That costs every answer two more round trips, unless the flag and the listing go
 **Mail's code has grown, to 15,632 lines.** The guess was that 5,000 would go and 2,500 come. About 4,100 went with whole files. But `mail.facts` has 2,600 new lines, the hosts' side 2,000, and the upgrade and `answers` 900.
 The parts that this left alone have about 8,000, so the 10,214 of bac96f4a were out of reach.
 
-After [acks waited for certainty](acks-only-when-certain.md), and a search for dead code, it has 14,495 lines. Of those that went, 1,044 only moved, to the module `upgrade`.
+After [acks waited for certainty](acks-only-when-certain.md), and a search for dead code, it has 14,547 lines. Of those that went, 1,044 only moved, to the module `upgrade`.
 `duplicates` finds no logic twice in it, and every method has a caller. So the rest can shrink only by giving something up: the file with its spool and salvage, moves, or readers' own labels.
 
 `newsroom.upgrade` has not moved. The desk, the hosts and the administration call it from eleven classes, and it needs their formats, so it would take an interface for each.
