@@ -34,6 +34,8 @@ A second run, after admission had been rebuilt, took 386 s. Each end had a heap 
 | --- | --- |
 | curl through SOCKS | 29.3, 25.6, 23.8 |
 | `get` | 23.6, 24.6, 26.7 |
+| curl, after admission had been rebuilt | 29.8, 25.1, 30.9 |
+| `get`, likewise | 27.1, 25.8, 24.8 |
 
 The relays' cores limit both. **They have not been compared on lines with delay**: this machine has no `netem`, and `lab transfers` does not drive these commands.
 
