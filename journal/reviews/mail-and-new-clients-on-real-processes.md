@@ -3,7 +3,7 @@
 By a model that wrote none of the changes, on 2027-01-10. All ran on four cores of a busy machine, often two or three networks at once.
 
 **No mail was lost, repeated, renamed or wrongly attributed, and no receipt or `not_delivered` was false. One order was wrong:** [what follows a resend can overtake its original](../bugs/what-follows-a-resend-overtakes.md).
-That was mended in de0ded35e, after these runs.
+That was mended in de0ded35e, before the last two, short runs.
 One plan missed the harness's own limit for a chat's backlog, while it shared its cores with two other networks.
 
 ## Mail's promises
@@ -34,6 +34,7 @@ One plan missed the harness's own limit for a chat's backlog, while it shared it
 | the same seed, with the cores to itself | e8a15e5a3 | 7 | 4,135 accepted, 713 typed | Kept |
 | labels, 27106, as 27102 | 87b0fe6a9 | 7 | 7,983 sends | Two keys overtaken |
 | libraries, 27107 | 87b0fe6a9 | 7 | 5,319 sends and requests | 26 `unknown` messages were overtaken |
+| labels, 27105 and 27108, with keys always in one order | 74f133b5c | 4 each | 10,229 sends | Held. The old rate would have given two or three overtaken keys, so this is weak evidence |
 
 **R90.** A chat showed its backlog in 27 s, where 20 are allowed. Nothing came for 10 s after `open`, and then all came once and in order. The second run was only to tell contention from a fault. Its backlogs were smaller, so it does not prove that the cores were the cause.
 
