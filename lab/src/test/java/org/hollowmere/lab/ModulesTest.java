@@ -126,6 +126,7 @@ class ModulesTest {
                         "org.hollowmere.upgrade..",
                         "org.hollowmere.store..",
                         "org.hollowmere.newsroom..",
+                        "org.hollowmere.lab.machine",
                         "org.hollowmere.lab.newsroom..")
                 .should()
                 .dependOnClassesThat()

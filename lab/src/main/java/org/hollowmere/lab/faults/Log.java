@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import org.hollowmere.lab.newsroom.machine.Scheduler;
+import org.hollowmere.lab.machine.Scheduler;
 
 /** What happened in one run, and what was wrong with it. */
 public final class Log {

@@ -3,7 +3,7 @@ package org.hollowmere.lab.newsroom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.hollowmere.lab.newsroom.machine.Scheduler;
+import org.hollowmere.lab.machine.Scheduler;
 
 /** Whether any fault can explain a failure. Times are the scheduler's. */
 final class Calm {

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import org.hollowmere.lab.newsroom.machine.SimDisk;
-import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.lab.machine.SimDisk;
+import org.hollowmere.lab.machine.SimMachine;
 
 /** Begins and ends each {@link Fault}. */
 final class FaultInjector {

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.faults.LyingHost;
-import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.lab.machine.SimMachine;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.text.Problem;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.hollowmere.lab.faults.LyingHost;
-import org.hollowmere.lab.newsroom.machine.SimNetwork;
+import org.hollowmere.lab.machine.SimNetwork;
 import org.hollowmere.lab.scenario.SeededRandom;
 import org.hollowmere.newsroom.format.Manifest;
 

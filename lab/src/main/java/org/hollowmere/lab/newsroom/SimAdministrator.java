@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.lab.newsroom.machine.SimProcess;
+import org.hollowmere.lab.machine.SimProcess;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.RosterFile;
 import org.hollowmere.newsroom.admin.RosterPublication;

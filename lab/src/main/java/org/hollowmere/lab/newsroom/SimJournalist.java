@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.lab.newsroom.machine.SimDisk;
+import org.hollowmere.lab.machine.SimDisk;
 import org.hollowmere.newsroom.format.Credential;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Invitation;

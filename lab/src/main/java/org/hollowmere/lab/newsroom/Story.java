@@ -2,7 +2,7 @@ package org.hollowmere.lab.newsroom;
 
 import java.util.List;
 import org.hollowmere.lab.faults.LyingHost;
-import org.hollowmere.lab.newsroom.machine.SimNetwork;
+import org.hollowmere.lab.machine.SimNetwork;
 
 /**
  * A newsroom, and what happens to it.

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.lab.machine.SimMachine;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;

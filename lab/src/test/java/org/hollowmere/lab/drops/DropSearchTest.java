@@ -9,7 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.hollowmere.lab.faults.LyingHost;
-import org.hollowmere.lab.newsroom.machine.SimDisk;
+import org.hollowmere.lab.machine.SimDisk;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
-import org.hollowmere.lab.newsroom.machine.SimDisk;
+import org.hollowmere.lab.machine.SimDisk;
 
 /** What one release leaves of a story for another to end: its machines' disks, and some texts. It is kept as a ZIP file. */
 final class Handover {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.hollowmere.lab.faults.LyingHost;
-import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.lab.machine.SimMachine;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.Parcel;
 import org.hollowmere.mail.box.Storage.Item;

@@ -20,7 +20,7 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.lab.drops.MailModel.Reply;
-import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.lab.machine.SimMachine;
 import org.hollowmere.mail.AmbiguousLabel;
 import org.hollowmere.mail.FakeReader;
 import org.hollowmere.mail.Mailbox;

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.lab.drops.DenyingHost.Denial;
 import org.hollowmere.lab.faults.LyingHost;
-import org.hollowmere.lab.newsroom.machine.SimMachine;
+import org.hollowmere.lab.machine.SimMachine;
 
 /**
  * The lying host and the wrong clocks of a {@link DrawnMailStory}. It has draws of its own, so a story without it stays the same.

@@ -7,7 +7,7 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import org.hollowmere.lab.faults.Log;
-import org.hollowmere.lab.newsroom.machine.SimNetwork;
+import org.hollowmere.lab.machine.SimNetwork;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

@@ -1,4 +1,4 @@
-package org.hollowmere.lab.newsroom.machine;
+package org.hollowmere.lab.machine;
 
 import java.io.IOException;
 import java.nio.file.Path;

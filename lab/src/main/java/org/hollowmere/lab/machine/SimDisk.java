@@ -1,4 +1,4 @@
-package org.hollowmere.lab.newsroom.machine;
+package org.hollowmere.lab.machine;
 
 import static java.util.Objects.requireNonNull;
 
