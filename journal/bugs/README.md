@@ -8,6 +8,7 @@ Written by `scripts/journal-index`.
 - [A busy mailbox with hosts takes minutes to open after a start](busy-mailbox-opens-slowly.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [A damaged JPEG 2000 picture keeps the cleaner busy](damaged-jpeg-2000-hangs-the-cleaner.md)
+- [An unlisted router with an empty disk stays away if its cards and the lowest third have died](empty-disk-and-dead-holders.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [A floodfill's records linked an unlisted router's IP address to its destination](floodfill-links-address-and-record.md)
@@ -15,12 +16,15 @@ Written by `scripts/journal-index`.
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
+- [A narrow line may refuse every live address of a long list](long-list-on-a-narrow-line.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
+- [Bursts from several senders to one narrow downlink time out](many-senders-overfill-a-narrow-line.md)
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
-- [On a line of 128 kbit/s, downloads that run together are reset](narrow-line-resets-parallel-downloads.md)
-- [Home relays fill up while a range of servers stands idle](one-hosting-range.md)
+- [An unlisted router waits for ten minutes if only its far ends are left](only-far-ends-are-left.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
+- [A burst on a very narrow line can still lose an accepted message to its deadline](rare-timeouts-on-the-narrowest-lines.md)
+- [A hosting range that returns can find the relays full of spare tunnels](returning-range-finds-no-room.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
 - [A router whose round trips take over 5 s is not back within 45 s of a restart](round-trips-over-five-seconds.md)
 - [Failures that were seen once, and not explained](seen-once.md)
@@ -514,6 +518,7 @@ Written by `scripts/journal-index`.
 - [A connected reader that does not publish is not shown old mail that another router moves](moved-mail-unseen-by-connected-reader.md)
 - [After a move, an acknowledged message can come again with no text](moved-message-comes-again-empty.md)
 - [The search for names missed addresses and shares](name-search-misses-urls-and-shares.md)
+- [On a line of 128 kbit/s, downloads that run together are reset](narrow-line-resets-parallel-downloads.md)
 - [A relay that has not measured its line accepted more tunnels than it carries](narrow-relays-accept-too-many-tunnels.md)
 - [Sources were refused for no good reason, and a desk for good](needless-refusals.md)
 - [A host's new machine said that it had caught up while the old one still confirmed tips](new-machine-catches-up-too-soon.md)
@@ -555,6 +560,7 @@ Written by `scripts/journal-index`.
 - [With one host down, a stream whose start had been compacted hid all mail](one-dead-host-hides-all-mail.md)
 - [While one host is down, restarts or a new host leave a newsroom closed](one-dead-host-stops-reading.md)
 - [One hostile host of three could keep every letter at one copy](one-host-spoils-the-count.md)
+- [Home relays fill up while a range of servers stands idle](one-hosting-range.md)
 - [A failed message that one mail host has kept can appear later](one-hosts-copy-appears-later.md)
 - [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
 - [One subnet could use up a router's signature checks](one-subnet-spends-all-checks.md)
@@ -621,6 +627,7 @@ Written by `scripts/journal-index`.
 - [`publish` brought back a removed journalist, and dropped hosts whose files nobody had copied](publish.md)
 - [A flood could end streams by pulsing the price of a place](pulsed-price.md)
 - [The invitation's QR code was blank on a Persian computer](qr-code-is-blank-in-persian.md)
+- [`on_request` erased a stored question whose answer had failed](question-erased-though-its-answer-failed.md)
 - [Two commands that waited out the same visit began together](queued-visits-start-together.md)
 - [A minority that answered first set the clock for a moment](quick-liars-set-the-clock.md)
 - [After an outage, answers on a quiet stream timed out while the two ends could talk](quiet-stream-after-an-outage.md)
@@ -756,6 +763,7 @@ Written by `scripts/journal-index`.
 - [A cleaned workbook showed other values than its original](sheet-is-computed-again.md)
 - [With a short list, a source dialled a card that had a second role](short-card-list.md)
 - [Questions for short ids could keep a router on a wide line hashing](short-ids-cost-the-answerer.md)
+- [A new network's destinations lacked tunnels for minutes after there was room](shortage-outlasts-formation.md)
 - [On a congested network, a router reset visits through SOCKS and SAM](shorter-frame-resets-visit.md)
 - [After the retention was shortened, a newcomer's desk let the hosts erase an unread tip](shorter-retention-releases-unread-tip.md)
 - [A copy that was shown without a pin came again once its resend had won](shown-copy-loses-the-election.md)
@@ -764,6 +772,7 @@ Written by `scripts/journal-index`.
 - [`publish` dropped a silent host that had the last copy of confirmed mail](silent-host-dropped.md)
 - [A silent SAM stream ended as if complete when its router died early](silent-stream-ends-cleanly.md)
 - [A router that was sent a packet did not always count as a witness](silent-witnesses.md)
+- [A pool with one tunnel could have no route to a peer](single-tunnel-has-no-route.md)
 - [A sleeping router crashed when an upload had taken another destination's tunnels](sleeper-crashes-at-tunnel-limit.md)
 - [A reader at a router that sleeps was not shown what another router stored](sleeper-never-sees-direct-mail.md)
 - [On a device that sleeps, `open` waited for an earlier reader's ack](sleeping-open-waits-behind-an-ack.md)
@@ -843,6 +852,7 @@ Written by `scripts/journal-index`.
 - [Gateways that swallowed datagrams kept their tunnels for a minute](swallowing-gateways.md)
 - [A sweep erased the key of a resend that another router had stored](sweep-erases-key-of-waiting-resend.md)
 - [One address could keep sources from starting](sync-floods.md)
+- [A tab's router stopped for good at a gateway's refusal](tab-router-stops-at-a-nack.md)
 - [A test's virtual clock ran on while the kernel still held its bytes](test-clock-outran-the-kernel.md)
 - [Three tests believed that they held a mailbox's loading up](test-held-no-loader.md)
 - [The relays of one test shared a cipher, and now and then crashed](test-relays-share-a-cipher.md)
@@ -920,6 +930,7 @@ Written by `scripts/journal-index`.
 - [A WAV file of unstated length still carried a name as sound](wav-keeps-other-tags.md)
 - [A link to the web in a cleaned document could name the source](web-links-name-source.md)
 - [A WebP with too few pixels was filled up with invented ones, slowly](webp-decoded-past-its-end.md)
+- [What follows a resend can be shown before its original](what-follows-a-resend-overtakes.md)
 - [One lying gateway held back what was sent to a slow application](window-counts-the-application.md)
 - [A link's window grew for one round too many](window-overshoots.md)
 - [A source is told that no reply is waiting while one is held back](withheld-reply-called-absent.md)

@@ -45,6 +45,7 @@ Written by `scripts/journal-index`.
 - [The guards of a new network](guards-of-a-new-network.md)
 - [Hosted mail on a thin line](hosted-mail-on-a-thin-line.md)
 - [Hostile neighbours, and a relay that took a jam for idleness](hostile-neighbours.md)
+- [How many tunnels a router needs](how-many-tunnels.md)
 - [Invalid keys, and retry loops that keep a dead choice](invalid-keys.md)
 - [Sites for invited readers](invited-readers.md)
 - [Can the checker fail?](lab-checker.md)
@@ -109,10 +110,13 @@ Written by `scripts/journal-index`.
 - [A relay and a client are assembled apart](relay-and-client.md)
 - [Roles: one rule for small networks](relay-roles.md)
 - [Promise 4 by addition](restart-budget.md)
+- [Resting on full cores](resting-on-full-cores.md)
 - [Room for records and tunnels, with no operator's help](room-by-default.md)
 - [Room for the streams of a crowd](room-for-crowds.md)
+- [Room for the tunnels that are needed](room-for-tunnels.md)
 - [A router's CPU and memory, with the options that ship](router-cpu-and-memory.md)
 - [A router's footprint: one thread, the quick compiler and a shared start-up cache](router-footprint.md)
+- [`share` and `get`: files from one person to another](share-and-get.md)
 - [Backups that a bootstrap peer signs](signed-peer-lists.md)
 - [A stand-in for the cryptography in large simulations](sim-stand-in-crypto.md)
 - [Running one simulation on many threads](sim-windows.md)

@@ -18,5 +18,7 @@ Four of mail's tests need a whole daemon and mail's package-private classes. Mak
 **Host groups.** The review hoped to save 400 lines with one `hosts` command. But signing, ranking and cancelling seatings were already in `Seats`. Only the rule on which replacement must wait, and the three options, were written twice, and they are now written once.
 The rest differs for a reason: a newsroom's folder stays offline and is published later, and a mail group's asks its hosts.
 
+**The searches** all run on `lab.machine`. The store's and the newsroom's share `Search`, which runs and shrinks stories. Mail's keeps a loop of its own, since its stories are drawn as they are told, and so have no list of steps to shrink.
+
 **The store's invariants** are now asserted: changes are inside one transaction, every write has a result, and a host serves only after two rounds from all the others.
 Two more had to go again. That a version always rises is false for a mailbox's file, which rewrites a parcel in place. To ask whether the lock is held names `Thread`, which the store may not.

@@ -54,6 +54,7 @@ Written by `scripts/journal-index`.
 - [Internal reviews of the protocol and the newsroom](internal-reviews.md)
 - [The last check of the promises after `bac96f4a`](last-check-after-bac96f4a.md)
 - [Where the documents promise less than the brief](less-than-the-brief.md)
+- [Mail, the libraries, the network file and the page, on real processes](mail-and-new-clients-on-real-processes.md)
 - [A check of mail's promises after mail became facts](mail-as-facts-on-real-processes.md)
 - [The newsroom's first checker, and its runs](newsroom-rounds.md)
 - [A second reading of the harness, and of four disputed rows](one-harness-second-reading.md)
