@@ -10,13 +10,11 @@ import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.store.wire.Suite;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order between a keyed message and what follows its resend on another stream. */
 @Tag("slow")
 class ResendOrderTest {
     @Test
-    @ExpectedToFail(value = "journal/bugs/what-follows-a-resend-overtakes.md", withExceptions = AssertionError.class)
     void whatFollowsAResendIsShownAfterItsOriginal() throws Exception {
         World.run(1, world -> {
             var model = new MailModel(world::now);

@@ -105,12 +105,6 @@ public final class FileMail implements MailStorage {
         file.retractUnconfirmed();
     }
 
-    /** What this run has met in a file is there until it erases that itself. */
-    @Override
-    public List<Position> notOnTwo(List<Position> letters) {
-        return List.of();
-    }
-
     @Override
     public boolean list(boolean ofAll, Sink sink) throws StorageFailure {
         try (var _ = listing.take()) {

@@ -1,15 +1,12 @@
 package org.hollowmere.mail.box;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.hollowmere.mail.box.MailStore.Arrival;
@@ -54,8 +51,7 @@ final class Intake {
         var failures = new HashMap<String, StorageFailure>();
         try {
             long earliestEpoch = Math.max(Import.EPOCH, storage.newestEpoch()) + 1;
-            Set<Arrival> repeats = repeatsAmong(arrivals);
-            for (Arrival arrival : arrivals) add(arrival, repeats.contains(arrival), earliestEpoch);
+            for (Arrival arrival : arrivals) add(arrival, earliestEpoch);
             if (!parcels.isEmpty()) write(failures);
         } catch (StorageFailure e) {
             for (String stream : byStream.keySet()) failures.put(stream, e);
@@ -81,27 +77,11 @@ final class Intake {
         return parcels;
     }
 
-    /** Those that need not be stored. Hosts may have lost an unread original in a break of which this run has not heard. */
-    private Set<Arrival> repeatsAmong(List<Arrival> arrivals) throws StorageFailure {
-        Set<Arrival> repeats = Collections.newSetFromMap(new IdentityHashMap<>());
-        var originals = new TreeMap<Position, List<Arrival>>();
-        for (Arrival arrival : arrivals) {
-            if (arrival.key().length == 0) continue;
-            Key key = Key.of(MessageKey.digest(arrival.stored().from(), arrival.key()), networkTime, false);
-            // Until the facts are listed, that may itself be a repeat, which does not prolong its key.
-            Position original = ledger.hasListed() ? ledger.originalOf(key) : null;
-            if (ledger.isDone(key)) repeats.add(arrival);
-            else if (original != null)
-                originals.computeIfAbsent(original, _ -> new ArrayList<>()).add(arrival);
-        }
-        storage.notOnTwo(List.copyOf(originals.keySet())).forEach(originals::remove);
-        originals.values().forEach(repeats::addAll);
-        return repeats;
-    }
-
-    private void add(Arrival arrival, boolean isRepeated, long earliestEpoch) {
+    private void add(Arrival arrival, long earliestEpoch) {
         StoredMessage message = arrival.stored();
         byte[] digest = MessageKey.digest(message.from(), arrival.key());
+        // A resend of unread mail is stored, so that what follows it on its stream waits until that has been shown.
+        boolean isRepeated = digest.length > 0 && ledger.isDone(Key.of(digest, networkTime, false));
         Verdict verdict = Verdict.SAFE;
         if (broken.contains(message.stream())) verdict = Verdict.SKIPPED;
         else if (arrival.deadline().millisLeft() < MailStore.SYNC_MARGIN_MILLIS) verdict = Verdict.LATE;

@@ -35,9 +35,6 @@ public interface MailStorage extends FactStore, AutoCloseable {
             List<Parcel> parcels, List<Fact.Label> labels, Map<Position, Deadline> deadlines, long networkTime)
             throws StorageFailure;
 
-    /** Those of these letters that two hosts do not now say they have. It fetches no bodies. */
-    List<Position> notOnTwo(List<Position> letters) throws StorageFailure;
-
     /** Whether a file has parcels of a batch that failed. No reader is shown them. It does not wait. */
     default boolean hasUnconfirmed() {
         return false;

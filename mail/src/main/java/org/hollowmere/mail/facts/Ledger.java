@@ -112,18 +112,6 @@ public final class Ledger {
         return think(it -> it.doneAs(key, false) != null);
     }
 
-    /** The letter by address that has the original of that message, if it has met one. One in the drop may expire unread. */
-    public @Nullable Position originalOf(Key key) {
-        return think(it -> {
-            for (Inventory.Held held : it.inventory().copiesOf(key)) {
-                boolean isOriginal = it.doneAs(held.key(), false) == null
-                        && it.inventory().copiesOf(held.key()).getFirst().equals(held);
-                if (isOriginal && !held.letter().isInDrop()) return held.letter();
-            }
-            return null;
-        });
-    }
-
     /** Those that readers have chosen, and that unacknowledged mail has. */
     public List<String> readersLabels(int limit) {
         return think(it -> it.labels().unread(last -> it.isReached(last, 0), limit));

@@ -124,19 +124,6 @@ final class HostedLetters {
         return findings;
     }
 
-    List<Position> notOnTwo(List<Position> letters) throws StorageFailure {
-        var lacking = new ArrayList<Position>();
-        for (int from = 0; from < letters.size(); from += Entry.MAX_BATCH) {
-            List<Position> some = letters.subList(from, Math.min(letters.size(), from + Entry.MAX_BATCH));
-            Receipts receipts = check(some, false);
-            for (int i = 0; i < some.size(); i++) {
-                if (!receipts.where(i, it -> isLetter(it.version())).assurance().isAtLeast(Assurance.CONFIRMED))
-                    lacking.add(some.get(i));
-            }
-        }
-        return lacking;
-    }
-
     void erase(List<Position> letters, boolean isAcknowledged) throws StorageFailure {
         records.put(letters.stream()
                 .map(it -> it.isInDrop()

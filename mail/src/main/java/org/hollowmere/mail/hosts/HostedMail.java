@@ -158,11 +158,6 @@ public final class HostedMail implements MailStorage {
     }
 
     @Override
-    public List<Position> notOnTwo(List<Position> positions) throws StorageFailure {
-        return letters.notOnTwo(positions);
-    }
-
-    @Override
     public boolean list(boolean ofAll, Sink sink) throws StorageFailure {
         return facts.listAll(ofAll, sink);
     }
