@@ -35,7 +35,11 @@ public final class LagMeter {
     }
 
     public long take(long now) {
-        long mean = totalLateness / Math.max(1, appointments);
+        return takeMicros(now) / 1000;
+    }
+
+    public long takeMicros(long now) {
+        long mean = 1000 * totalLateness / Math.max(1, appointments);
         periodStart = now;
         totalLateness = 0;
         appointments = 0;

@@ -226,6 +226,12 @@ public final class RouterLoop implements Executor, Reactor {
     }
 
     private long turn(long due) throws IOException {
+        long restUntil = turnBeganAt + router.restMillis();
+        long rest = packetsLeft || deferredLeft || !unread.isEmpty() ? 0 : restUntil - Deadline.monotonicClock();
+        if (rest > 0) {
+            java.util.concurrent.locks.LockSupport.parkNanos(rest * 1_000_000);
+            due = Math.max(due, restUntil);
+        }
         long wait = tasks.isEmpty() && unread.isEmpty() && !deferredLeft ? due - Deadline.monotonicClock() : 0;
         inTurn = false;
         if (wait > 0) selector.select(serve, wait);
@@ -233,7 +239,7 @@ public final class RouterLoop implements Executor, Reactor {
         beginTurn();
         readWhatWasLeft();
         if (lag.sample(due, now())) router.reportLag(lag.take(now()));
-        if (coreWait.sample(wait > 0 ? due : Timers.NEVER, now())) router.reportCoreWait(coreWait.take(now()));
+        if (coreWait.sample(wait > 0 ? due : rest > 0 ? restUntil : Timers.NEVER, now())) router.reportCoreWait(coreWait.takeMicros(now()));
         for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++)
             tasks.remove().run();
         long next = finishTurn();

@@ -22,6 +22,7 @@ final class LinkCounters {
     long failures;
     long evictions;
     long secondsLoaded;
+    long restMillis;
 
     void addTo(Map<String, Long> into) {
         into.merge("packets_sent", packetsSent, Long::sum);
@@ -35,6 +36,7 @@ final class LinkCounters {
         into.merge("handshakes_refused", handshakesRefused, Long::sum);
         into.merge("cookies_sent", cookiesSent, Long::sum);
         into.merge("link_resends", resends, Long::sum);
+        into.put("rest", restMillis);
         into.merge("link_probes", probes, Long::sum);
         into.merge("link_keepalives", keepalives, Long::sum);
         into.merge("link_suspicions", suspicions, Long::sum);

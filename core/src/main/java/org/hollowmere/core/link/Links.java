@@ -196,6 +196,7 @@ public final class Links {
         context.load().lag().onReport(millis);
         context.capacity().reportLag(millis);
         if (context.load().isHigh()) counters.secondsLoaded++;
+        counters.restMillis += context.load().lag().restMillis();
     }
 
     /** Stops measuring the uplink by these neighbours, which would keep their links open. */

@@ -23,6 +23,11 @@ public final class ThreadLag {
     private long smoothed;
     private int calmReportsAwaited;
     private long lastWait;
+    private long restMicros;
+
+    public long restMillis() {
+        return restMicros / 1000;
+    }
 
     /** Some systems' timers are always late by so much. */
     private long leastWait = Long.MAX_VALUE;
@@ -42,10 +47,13 @@ public final class ThreadLag {
     }
 
     /** The mean lag of the timers for which the thread had slept. */
-    public void onCoreWait(long millis) {
-        leastWait = Math.min(leastWait, millis);
-        boolean lasts = Math.min(millis, lastWait) - leastWait >= CONTENDED_FROM_MILLIS;
-        lastWait = millis;
+    public void onCoreWait(long micros) {
+        leastWait = Math.min(leastWait, micros);
+        long wait = Math.min(micros, lastWait) - leastWait;
+        boolean lasts = wait >= org.hollowmere.core.time.X.n("cont", 3000);
+        lastWait = micros;
+        long wanted = Math.clamp(org.hollowmere.core.time.X.n("k", 0) * (wait - org.hollowmere.core.time.X.n("from", 500)), 0, 1000 * org.hollowmere.core.time.X.n("max", 50));
+        restMicros += (wanted - restMicros) / (wanted > restMicros ? 2 : 6);
         if (!lasts) return;
         long now = timers.now();
         contendedUntil =

@@ -58,7 +58,9 @@ public interface Router {
      * Reports the lag of only those timers for which the thread had slept, as often. That is the wait for a core that other
      * processes have filled, and none of the router's own work.
      */
-    void reportCoreWait(long millis);
+    void reportCoreWait(long micros);
+
+    long restMillis();
 
     /**
      * Offers only this much of the uplink, and refuses the tunnels that do not fit. Those already accepted keep their

@@ -190,6 +190,11 @@ final class SleepingRouter implements Router, Calls.Device {
     }
 
     @Override
+    public long restMillis() {
+        return router.restMillis();
+    }
+
+    @Override
     public void reportCoreWait(long millis) {
         router.reportCoreWait(millis);
     }
