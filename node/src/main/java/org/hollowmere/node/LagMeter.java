@@ -11,6 +11,7 @@ public final class LagMeter {
     private long periodStart;
     private long totalLateness;
     private int appointments;
+    public long cap = Long.MAX_VALUE;
     private boolean packetsLeft;
     private long behindSince = Long.MAX_VALUE;
 
@@ -28,7 +29,7 @@ public final class LagMeter {
         packetsLeft = false;
         long appointment = Math.min(due, behindSince);
         if (now >= appointment) {
-            totalLateness += now - appointment;
+            totalLateness += Math.min(cap, now - appointment);
             appointments++;
         }
         return now - periodStart >= PERIOD_MILLIS;

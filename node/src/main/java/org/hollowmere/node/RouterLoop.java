@@ -94,6 +94,7 @@ public final class RouterLoop implements Executor, Reactor {
     RouterLoop(Transport transport, Harness harness, long maxReadingMillis, Function<PacketSink, RouterSetup> setup)
             throws IOException {
         this.maxReadingMillis = maxReadingMillis;
+        coreWait.cap = 10;
         this.transport = transport;
         this.harness = harness;
         wallClock = harness.wallClock();

@@ -65,6 +65,7 @@ public final class Load {
 
     /** Whether to leave out the packets that only find a death sooner. They would add to a load that may be its cause. */
     boolean isHigh() {
+        if (lag.restMillis() >= org.hollowmere.core.time.X.n("quiet", 1000)) return true;
         return lag.isContended() || lag.isShort() || lateness.wasRecent();
     }
 
@@ -83,9 +84,13 @@ public final class Load {
      * What to add to the wait before each probe. A prompt link is suspected within a third of a second, so delays far below
      * those that {@link #delayOf} counts would start false alarms, and their probes would lengthen the delays.
      */
+    int restMargin() {
+        return (int) (org.hollowmere.core.time.X.n("m", 3) * lag.restMillis());
+    }
+
     int marginMillis() {
         int quartile = lateness.quartileMillis();
-        return quartile < Lateness.NOTABLE_MILLIS ? 0 : Math.min(3 * quartile, Lateness.MAX_MILLIS);
+        return Math.max(restMargin(), quartile < Lateness.NOTABLE_MILLIS ? 0 : Math.min(3 * quartile, Lateness.MAX_MILLIS));
     }
 
     /** An answer that says how late the neighbour is, compared with the others. */

@@ -49,15 +49,14 @@ public final class ThreadLag {
     /** The mean lag of the timers for which the thread had slept. */
     public void onCoreWait(long micros) {
         leastWait = Math.min(leastWait, micros);
-        long wait = Math.min(micros, lastWait) - leastWait;
-        boolean lasts = wait >= org.hollowmere.core.time.X.n("cont", 3000);
-        lastWait = micros;
-        long wanted = Math.clamp(org.hollowmere.core.time.X.n("k", 0) * (wait - org.hollowmere.core.time.X.n("from", 500)), 0, 1000 * org.hollowmere.core.time.X.n("max", 50));
-        restMicros += (wanted - restMicros) / (wanted > restMicros ? 2 : 6);
+        long wait = micros - leastWait;
+        restMicros += (org.hollowmere.core.time.X.n("k", 50) * (wait - org.hollowmere.core.time.X.n("from", 500)) - restMicros) / org.hollowmere.core.time.X.n("a", 8);
+        restMicros = Math.clamp(restMicros, 0, 1000 * org.hollowmere.core.time.X.n("max", 100));
+        boolean lasts = restMillis() >= org.hollowmere.core.time.X.n("cont", 60);
         if (!lasts) return;
         long now = timers.now();
         contendedUntil =
-                Math.min(Math.max(contendedUntil, now) + CONTENDED_PER_REPORT_MILLIS, now + MAX_CONTENDED_MILLIS);
+                Math.min(Math.max(contendedUntil, now) + org.hollowmere.core.time.X.n("hold", 3000), now + 4 * org.hollowmere.core.time.X.n("hold", 3000));
     }
 
     /** Whether the thread is so far behind that the router should refuse work. */
