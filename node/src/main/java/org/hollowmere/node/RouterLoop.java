@@ -13,6 +13,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -59,7 +61,7 @@ public final class RouterLoop implements Executor, Reactor {
     private final Selector selector = Selector.open();
     private final Timers timers = new Timers(Deadline.monotonicClock());
     private final LagMeter lag = new LagMeter(timers.now());
-    private final LagMeter coreWait = new LagMeter(timers.now());
+    
     // Bounded by its callers: each has a fixed number of tasks outstanding.
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -70,6 +72,7 @@ public final class RouterLoop implements Executor, Reactor {
     private final Harness harness;
     private final long maxReadingMillis;
     private final Router router;
+    private final TurnPacer pacer;
     private final PacketSink incoming;
     private final Destinations destinations;
     private final OnlineClock whileOnline;
@@ -98,6 +101,7 @@ public final class RouterLoop implements Executor, Reactor {
         wallClock = harness.wallClock();
         RouterSetup given = setup.apply(harness.outgoing(transport, this)).withCarrier(transport);
         router = Router.start(given.withWorkers(new CryptoThreads(this)), timers.now(), wallClock);
+        pacer = new TurnPacer(router, timers.now());
         destinations = new Destinations(router::open, due -> deadline(due).hasPassed());
         whileOnline = new OnlineClock(this, router.sleep(), this::work);
         incoming = harness.incoming(router::receive, this);
@@ -222,7 +226,9 @@ public final class RouterLoop implements Executor, Reactor {
         stopped.complete(null);
     }
 
-    private long turn(long due) throws IOException {
+    private long turn(long nextTimer) throws IOException {
+        rest();
+        long due = Math.max(nextTimer, pacer.restUntil());
         long wait = tasks.isEmpty() && unread.isEmpty() && !deferredLeft ? due - Deadline.monotonicClock() : 0;
         inTurn = false;
         if (wait > 0) selector.select(serve, wait);
@@ -230,12 +236,22 @@ public final class RouterLoop implements Executor, Reactor {
         beginTurn();
         readWhatWasLeft();
         if (lag.sample(due, now())) router.reportLag(lag.take(now()));
-        if (coreWait.sample(wait > 0 ? due : Timers.NEVER, now())) router.reportCoreWait(coreWait.take(now()));
+        // The clock counts whole milliseconds, but a sleep begins anywhere in one, so the mean is exact.
+        if (wait > 0 && now() >= due) pacer.onWoken(1000 * (now() - due));
+        pacer.onTurn(now(), packetsLeft || deferredLeft || !unread.isEmpty());
         for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++)
             tasks.remove().run();
         long next = finishTurn();
         transport.flush();
         return next;
+    }
+
+    private void rest() {
+        long from = Deadline.monotonicClock();
+        if (from >= pacer.restUntil()) return;
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pacer.restUntil() - from));
+        long late = Deadline.monotonicClock() - pacer.restUntil();
+        if (late >= 0) pacer.onWoken(1000 * late);
     }
 
     private void beginTurn() {

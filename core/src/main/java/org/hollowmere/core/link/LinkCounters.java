@@ -22,6 +22,8 @@ final class LinkCounters {
     long failures;
     long evictions;
     long secondsLoaded;
+    long secondsResting;
+    long rest;
 
     void addTo(Map<String, Long> into) {
         into.merge("packets_sent", packetsSent, Long::sum);
@@ -42,5 +44,7 @@ final class LinkCounters {
         into.merge("link_failures", failures, Long::sum);
         into.merge("link_evictions", evictions, Long::sum);
         into.merge("seconds_loaded", secondsLoaded, Long::sum);
+        into.merge("seconds_resting", secondsResting, Long::sum);
+        into.merge("rest", rest, Long::sum);
     }
 }

@@ -90,7 +90,7 @@ public final class CircuitManager {
         this.relays = relays;
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
-        budget = new BuildBudget(env.timers(), links.load().lag(), links.load()::latenessMillis, this::buildsUnderWay);
+        budget = new BuildBudget(env.timers(), links.load()::isBehind, this::buildsUnderWay);
         priority = new BuildPriority(env);
         reputation = new Reputation(env.timers());
         selector = new PathSelector(env.random(), internet, relays, reputation, policy);

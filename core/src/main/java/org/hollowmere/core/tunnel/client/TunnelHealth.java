@@ -188,7 +188,7 @@ final class TunnelHealth {
 
     private void sendEcho() {
         echoSentAt = timers.now();
-        echoTimeout.after(2 * roundTrip + (ECHO_MARGIN_MILLIS << tunnel.pool.echoBackoff()) + timeoutMarginMillis());
+        echoTimeout.after(2 * roundTrip + ECHO_MARGIN_MILLIS + timeoutMarginMillis());
         tunnel.askForEcho();
     }
 
@@ -199,7 +199,7 @@ final class TunnelHealth {
     private void onEchoMissed() {
         if (!tunnel.pool.isUplinkBacklogged()) echoesMissed++;
         if (echoesHeard == 0 || echoesMissed == 2 * MISSES_TO_REPLACE) {
-            tunnel.pool.onSilentTunnel();
+            
             tunnel.circuit.penaliseHops();
             tunnel.onLost();
             return;
