@@ -61,7 +61,7 @@ public final class RouterLoop implements Executor, Reactor {
     private final Selector selector = Selector.open();
     private final Timers timers = new Timers(Deadline.monotonicClock());
     private final LagMeter lag = new LagMeter(timers.now());
-    
+    private final CoreWaitMeter coreWait = new CoreWaitMeter();
     // Bounded by its callers: each has a fixed number of tasks outstanding.
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -72,7 +72,6 @@ public final class RouterLoop implements Executor, Reactor {
     private final Harness harness;
     private final long maxReadingMillis;
     private final Router router;
-    private final TurnPacer pacer;
     private final PacketSink incoming;
     private final Destinations destinations;
     private final OnlineClock whileOnline;
@@ -101,7 +100,6 @@ public final class RouterLoop implements Executor, Reactor {
         wallClock = harness.wallClock();
         RouterSetup given = setup.apply(harness.outgoing(transport, this)).withCarrier(transport);
         router = Router.start(given.withWorkers(new CryptoThreads(this)), timers.now(), wallClock);
-        pacer = new TurnPacer(router, timers.now());
         destinations = new Destinations(router::open, due -> deadline(due).hasPassed());
         whileOnline = new OnlineClock(this, router.sleep(), this::work);
         incoming = harness.incoming(router::receive, this);
@@ -227,18 +225,17 @@ public final class RouterLoop implements Executor, Reactor {
     }
 
     private long turn(long nextTimer) throws IOException {
-        rest();
-        long due = Math.max(nextTimer, pacer.restUntil());
+        long due = Math.max(nextTimer, rest());
         long wait = tasks.isEmpty() && unread.isEmpty() && !deferredLeft ? due - Deadline.monotonicClock() : 0;
         inTurn = false;
         if (wait > 0) selector.select(serve, wait);
         else selector.selectNow(serve);
         beginTurn();
         readWhatWasLeft();
-        if (lag.sample(due, now())) router.reportLag(lag.take(now()));
-        // The clock counts whole milliseconds, but a sleep begins anywhere in one, so the mean is exact.
-        if (wait > 0 && now() >= due) pacer.onWoken(1000 * (now() - due));
-        pacer.onTurn(now(), packetsLeft || deferredLeft || !unread.isEmpty());
+        if (lag.sample(due, now())) {
+            router.reportCoreWait(coreWait.takeMicros());
+            router.reportLag(lag.take(now()));
+        }
         for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++)
             tasks.remove().run();
         long next = finishTurn();
@@ -246,12 +243,13 @@ public final class RouterLoop implements Executor, Reactor {
         return next;
     }
 
-    private void rest() {
-        long from = Deadline.monotonicClock();
-        if (from >= pacer.restUntil()) return;
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pacer.restUntil() - from));
-        long late = Deadline.monotonicClock() - pacer.restUntil();
-        if (late >= 0) pacer.onWoken(1000 * late);
+    /** Sleeps for what is left of {@link Router#restMillis}, whatever arrives meanwhile. Returns when that was over. */
+    private long rest() {
+        long millis = router.restMillis();
+        if (millis == 0 || packetsLeft || deferredLeft || !unread.isEmpty()) return Long.MIN_VALUE;
+        long until = turnBeganAt + millis;
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(until - Deadline.monotonicClock()));
+        return until;
     }
 
     private void beginTurn() {

@@ -19,6 +19,9 @@ final class FullCores {
     /** It takes so many reports to get most of the way. With fewer, all of a machine's routers overshoot together. */
     private static final long SMOOTHING = X.n("a", 8);
 
+    /** One bad second must not count for much. */
+    private static final long MAX_WAIT_MICROS = 5_000;
+
     private static final long MAX_REST_MILLIS = X.n("max", 100);
     /** A longer rest saves little more, so the router must then do less as well. */
     private static final long OVERFULL_FROM_MILLIS = X.n("cont", 60);
@@ -31,8 +34,7 @@ final class FullCores {
     private static final long ENOUGH_FOR_A_TURN = X.n("batch", 32);
 
     private final Timers timers;
-    /** Some systems' timers are always late by so much. */
-    private long leastWaitMicros = Long.MAX_VALUE;
+    
 
     private long neededMicros;
     private long restMillis;
@@ -42,10 +44,10 @@ final class FullCores {
         this.timers = timers;
     }
 
-    /** Once a second: how late the thread woke from its sleeps, on average, and how many packets it received. */
+    /** Once a second: how long the thread waited for a core each time that it ran, and how many packets it received. */
     void onReport(long waitMicros, long packets) {
-        leastWaitMicros = Math.min(leastWaitMicros, waitMicros);
-        long aim = X.n("k", 50) * (waitMicros - leastWaitMicros - X.n("from", 500));
+        
+        long aim = X.n("k", 50) * (Math.min(waitMicros, MAX_WAIT_MICROS) - X.n("from", 500));
         neededMicros = Math.clamp(neededMicros + (aim - neededMicros) / X.n("a", 8), 0, 1000 * X.n("max", 100));
         restMillis = packets < QUIET_BELOW_PACKETS ? 0 : Math.min(neededMillis(), 1000 * ENOUGH_FOR_A_TURN / Math.max(1, packets));
         if (neededMillis() >= X.n("cont", 60)) overfullUntil = timers.now() + OVERFULL_FOR_MILLIS;

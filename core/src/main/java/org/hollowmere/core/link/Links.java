@@ -199,7 +199,7 @@ public final class Links {
         if (context.load().isHigh()) counters.secondsLoaded++;
     }
 
-    /** Takes how late the router's thread wakes from its sleeps, about once a second. */
+    /** Takes the mean wait of the router's thread for a core, about once a second. */
     public void reportCoreWait(long micros) {
         context.load().onCoreWait(micros, counters.packetsReceived - receivedAtLastWait);
         receivedAtLastWait = counters.packetsReceived;

@@ -99,7 +99,7 @@ final class Liveness {
     }
 
     void onAcked() {
-        lossy |= probes > 1;
+        lossy |= probes > org.hollowmere.core.time.X.n("lossy", 1);
         probes = 0;
     }
 

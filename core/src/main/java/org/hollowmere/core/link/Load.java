@@ -65,6 +65,11 @@ public final class Load {
         return Liveness.failureDelayMillis(worstDelayMillis());
     }
 
+    /** What rests add to a packet's way through one router, if that shares our machine. */
+    public long hopDelayMillis() {
+        return cores.neededMillis() / 2;
+    }
+
     /** Whether the router's own thread is short of CPU, or relays' answers are late. */
     public boolean isBehind() {
         return lag.isShort() || latenessMillis() > 0;

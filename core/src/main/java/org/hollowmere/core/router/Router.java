@@ -55,8 +55,8 @@ public interface Router {
     void reportLag(long millis);
 
     /**
-     * Reports how late the thread woke from its sleeps, as often. That is the wait for a core that other processes have filled, and
-     * none of the router's own work.
+     * Reports, as often, how long the thread has waited for a core each time that it was ready to run. Other threads cause that, and
+     * none of its own work does.
      */
     void reportCoreWait(long micros);
 

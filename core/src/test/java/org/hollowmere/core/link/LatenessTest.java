@@ -112,7 +112,7 @@ class LatenessTest {
     }
 
     private void coreWaits(int... millis) {
-        for (int each : millis) router.links.load().lag().onCoreWait(each);
+        for (int each : millis) router.links.reportCoreWait(1000L * each);
     }
 
     private void delay(int count, int millis) {

@@ -195,7 +195,7 @@ class LivenessTest {
         Node guard = network.add();
         a.dial(b).hold();
         Objects.requireNonNull(a.links.dialApart(guard.contact())).hold();
-        for (int waitMillis : new int[] {0, 5, 5, 5, 5, 5}) a.links.load().lag().onCoreWait(waitMillis);
+        for (int waitMillis : new int[] {0, 5, 5, 5, 5, 5}) a.links.reportCoreWait(1000L * waitMillis);
         network.run(5_000);
 
         assertThat(keepalivesFrom(b, 25_000)).isBetween(1, 2);

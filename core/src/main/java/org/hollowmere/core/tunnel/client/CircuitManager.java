@@ -237,6 +237,10 @@ public final class CircuitManager {
         return new AdaptiveTimeout(env.timers(), this::patienceMillis, action);
     }
 
+    long hopDelayMillis() {
+        return links.load().hopDelayMillis();
+    }
+
     long latenessMillis() {
         return links.load().latenessMillis();
     }

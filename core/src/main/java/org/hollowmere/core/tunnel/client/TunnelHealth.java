@@ -79,7 +79,7 @@ final class TunnelHealth {
     }
 
     long roundTripMillis() {
-        return roundTrip;
+        return roundTrip + org.hollowmere.core.time.X.n("rt", 0) * tunnel.pool.hopDelayMillis();
     }
 
     long queueDelayMillis() {
@@ -131,7 +131,7 @@ final class TunnelHealth {
         if (!echoTimeout.isSet()) sendEcho();
         if (stalled) return;
         setStalled(true);
-        stallTimeout.after(tunnel.circuit.link.isSuspected() ? MAX_OWN_STALL_MILLIS : MAX_STALL_MILLIS);
+        stallTimeout.after(tunnel.circuit.link.isSuspected() ? MAX_OWN_STALL_MILLIS : MAX_STALL_MILLIS + org.hollowmere.core.time.X.n("st", 0) * tunnel.pool.hopDelayMillis());
         tunnel.pool.onStall(tunnel);
     }
 

@@ -151,7 +151,7 @@ public final class MembershipGossip {
     }
 
     private void hurry(long maxInterval, long nextRoundIn) {
-        interval = Math.min(interval, maxInterval);
+        if (!org.hollowmere.core.time.X.on("gos") || !table.isLarge() || silentRounds > 1 || maxInterval < ALERT_INTERVAL_MILLIS) interval = Math.min(interval, maxInterval);
         next.noLaterThan(env.now() + env.jitter(nextRoundIn));
     }
 
