@@ -15,4 +15,12 @@ public interface Poller extends Closeable {
 
     /** As {@link Reactor#register}. */
     SelectionKey register(SelectableChannel channel, int interest, RouterLoop.Handler handler) throws IOException;
+
+    /** For how long the calling thread has waited for a core since the last call, as a percentage of the time that it ran. */
+    default long takeCoreWaitPercent() {
+        return 0;
+    }
+
+    /** Sleeps for so long, whatever becomes ready meanwhile. It is called only where threads have had to wait for a core. */
+    default void rest(long millis) {}
 }

@@ -58,7 +58,7 @@ public final class RouterLoop implements Executor, Reactor {
     private final Poller poller = machine.openPoller();
     private final Timers timers = new Timers(Deadline.monotonicClock());
     private final LagMeter lag = new LagMeter(timers.now());
-    private final LagMeter coreWait = new LagMeter(timers.now());
+
     // Bounded by its callers: each has a fixed number of tasks outstanding.
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -217,19 +217,31 @@ public final class RouterLoop implements Executor, Reactor {
         stopped.complete(null);
     }
 
-    private long turn(long due) throws IOException {
+    private long turn(long nextTimer) throws IOException {
+        long due = Math.max(nextTimer, rest());
         long wait = tasks.isEmpty() && unread.isEmpty() && !deferredLeft ? due - Deadline.monotonicClock() : 0;
         inTurn = false;
         poller.poll(wait, beginTurn);
         beginTurn();
         readWhatWasLeft();
-        if (lag.sample(due, now())) router.reportLag(lag.take(now()));
-        if (coreWait.sample(wait > 0 ? due : Timers.NEVER, now())) router.reportCoreWait(coreWait.take(now()));
+        if (lag.sample(due, now())) {
+            router.reportCoreWait(poller.takeCoreWaitPercent());
+            router.reportLag(lag.take(now()));
+        }
         for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++)
             tasks.remove().run();
         long next = finishTurn();
         transport.flush();
         return next;
+    }
+
+    /** Sleeps for what is left of {@link Router#restMillis}, and returns when that was over. */
+    private long rest() {
+        long millis = router.restMillis();
+        if (millis == 0 || packetsLeft || deferredLeft || !unread.isEmpty()) return Long.MIN_VALUE;
+        long until = turnBeganAt + millis;
+        poller.rest(until - Deadline.monotonicClock());
+        return until;
     }
 
     private void beginTurn() {

@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** A {@link Poller} on the JDK's selector. */
 final class SelectorPoller implements Poller {
+    private final CoreWaitMeter coreWait = new CoreWaitMeter(CoreWaitMeter.OWN_THREAD);
     private final Selector selector;
     private final Consumer<SelectionKey> serve = this::serve;
     private Runnable first = () -> {};
@@ -56,5 +59,15 @@ final class SelectorPoller implements Poller {
         } catch (IOException _) {
             key.cancel();
         }
+    }
+
+    @Override
+    public long takeCoreWaitPercent() {
+        return coreWait.takePercent();
+    }
+
+    @Override
+    public void rest(long millis) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
     }
 }

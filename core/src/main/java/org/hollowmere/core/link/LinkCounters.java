@@ -22,6 +22,8 @@ final class LinkCounters {
     long failures;
     long evictions;
     long secondsLoaded;
+    /** The sum of each second's rest between turns. */
+    long restMillis;
 
     void addTo(Map<String, Long> into) {
         into.merge("packets_sent", packetsSent, Long::sum);
@@ -42,5 +44,6 @@ final class LinkCounters {
         into.merge("link_failures", failures, Long::sum);
         into.merge("link_evictions", evictions, Long::sum);
         into.merge("seconds_loaded", secondsLoaded, Long::sum);
+        into.merge("turn_rest_ms", restMillis, Long::sum);
     }
 }

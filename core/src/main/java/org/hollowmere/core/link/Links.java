@@ -40,6 +40,7 @@ public final class Links {
     private final Responder responder;
     private final SubnetDialBudget subnetBudget;
     private long heardAt = Long.MIN_VALUE;
+    private long receivedAtLastWait;
 
     /** For a router with the shipped heap. */
     public Links(
@@ -96,7 +97,7 @@ public final class Links {
                 capacity,
                 new LinkRtt.Ensemble(),
                 new LineDelay(timers, table, id),
-                new Load(timers, internet),
+                new Load(timers),
                 new BlackHoleDetector(),
                 memory,
                 table,
@@ -194,8 +195,15 @@ public final class Links {
     /** Takes how late the router's thread runs its timers. That is a sign of load, and must not be mistaken for a narrow uplink. */
     public void reportLag(long millis) {
         context.load().lag().onReport(millis);
-        context.capacity().reportLag(millis);
+        context.capacity().reportLag(millis + context.load().restMillis());
         if (context.load().isHigh()) counters.secondsLoaded++;
+    }
+
+    /** Takes the wait of the router's thread for a core, as a percentage of the time that it ran, about once a second. */
+    public void reportCoreWait(long percent) {
+        context.load().onCoreWait(percent, counters.packetsReceived - receivedAtLastWait);
+        receivedAtLastWait = counters.packetsReceived;
+        counters.restMillis += context.load().restMillis();
     }
 
     /** Stops measuring the uplink by these neighbours, which would keep their links open. */

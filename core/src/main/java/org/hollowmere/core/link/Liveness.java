@@ -76,7 +76,7 @@ final class Liveness {
     }
 
     static long failureDelayMillis(long lateness) {
-        return HELD_PROBES_TO_FAIL / SLOW_PROBE_WEIGHT * Math.min(lateness, Lateness.MAX_MILLIS);
+        return HELD_PROBES_TO_FAIL / SLOW_PROBE_WEIGHT * Math.min(lateness, Delays.MAX_COMMON_MILLIS);
     }
 
     long heardAt() {
@@ -142,7 +142,7 @@ final class Liveness {
     /** The first probe gets a whole timeout to be answered; later ones follow at an even pace. */
     long nextProbeAt(int timeout, int lateness) {
         if (lateness > 0)
-            return probedAt + SLOW_PROBE_WEIGHT * MAX_PROBE_GAP_MILLIS + Math.min(lateness, Lateness.MAX_MILLIS);
+            return probedAt + SLOW_PROBE_WEIGHT * MAX_PROBE_GAP_MILLIS + Math.min(lateness, Delays.MAX_COMMON_MILLIS);
         if (probes == 1) return probedAt + timeout;
         return probedAt + (long) weight * Math.min(timeout << Math.min(probes - 1, 3), MAX_PROBE_GAP_MILLIS);
     }

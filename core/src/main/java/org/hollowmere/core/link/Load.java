@@ -2,11 +2,10 @@ package org.hollowmere.core.link;
 
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Endpoint;
-import org.hollowmere.core.wire.Internet;
 
 /**
  * The router's one view of load and delay. Links, tunnels and calls take the extensions of their timeouts from here, and ask
- * here whether to do less. The evidence is the lag of its own thread, and how late its neighbours answer.
+ * here whether to do less. The evidence is the lag of its own thread, its wait for a core, and how late its neighbours answer.
  *
  * <p>The fewer neighbours it takes to cause a state, the less that state may change. Two subnets can make the router patient,
  * and a quarter can make it probe less. Only most of them, or full cores on its own machine, can change what its
@@ -16,21 +15,30 @@ public final class Load {
     /** Far below a severe delay, or the queues would be back before the messages that had waited were through. */
     private static final long OVERLOAD_ENDS_BELOW_MILLIS = 1_000;
 
-    /** What full cores count as, while no neighbour is late yet. */
-    private static final int CONTENTION_MILLIS = 20;
+    /** What overfull cores count as, while no neighbour is late yet. */
+    private static final int OVERFULL_MILLIS = 20;
+    /** Less than this is ordinary on Wi-Fi. */
+    private static final int NOTABLE_MILLIS = 60;
+    /** How many times a likely delay a timeout allows for. */
+    private static final int MARGINS = 3;
 
-    private final ThreadLag lag;
-    private final Lateness lateness;
-    private final SlowNeighbours slow;
+    private final ThreadLag lag = new ThreadLag();
+    private final FullCores cores;
+    private final Delays delays;
 
-    Load(Timers timers, Internet internet) {
-        lag = new ThreadLag(timers);
-        lateness = new Lateness(timers);
-        slow = new SlowNeighbours(timers, internet);
+    Load(Timers timers) {
+
+        cores = new FullCores(timers);
+        delays = new Delays(timers);
     }
 
     public ThreadLag lag() {
         return lag;
+    }
+
+    /** The least time from the beginning of one turn to that of the next. It is 0 unless other processes fill the cores. */
+    public long restMillis() {
+        return cores.restMillis();
     }
 
     /**
@@ -38,9 +46,9 @@ public final class Load {
      * late, the busiest few decide it for up to a minute, since they recover last, and most tunnels pass one of them.
      */
     public long latenessMillis() {
-        long ofMost = lateness.wasRecent() ? Math.max(lateness.millis(), slow.worstMillis()) : 0;
-        if (!lag.isContended()) return ofMost;
-        return Math.max(ofMost, Math.max(CONTENTION_MILLIS, lateness.quartileMillis()));
+        long ofMost = delays.wereMostLate() ? Math.max(delays.medianMillis(), delays.worstMillis()) : 0;
+        if (!cores.areOverfull()) return ofMost;
+        return Math.max(ofMost, Math.max(OVERFULL_MILLIS, delays.quartileMillis()));
     }
 
     /**
@@ -48,7 +56,7 @@ public final class Load {
      * time. Whoever would take silence for death must wait several times that much longer.
      */
     public long worstDelayMillis() {
-        return Math.max(Math.max(2L * lateness.millis(), marginMillis()), slow.worstMillis());
+        return Math.max(Math.max(2L * delays.medianMillis(), marginMillis(false)), delays.worstMillis());
     }
 
     /** About how much longer than usual a link that we dialled takes to fail just now. */
@@ -56,16 +64,26 @@ public final class Load {
         return Liveness.failureDelayMillis(worstDelayMillis());
     }
 
+    /** The longest that a packet waits for a router's rest to end, if that router shares our machine. */
+    public long restPerHopMillis() {
+        return cores.neededMillis();
+    }
+
+    /** Whether the router's own thread is short of CPU, or relays' answers are late. */
+    public boolean isBehind() {
+        return lag.isShort() || latenessMillis() > 0;
+    }
+
     /** Whether routers are too far behind to carry more. A slow line of our own is no overload: a round trip crosses it only twice. */
     public boolean areRoutersOverloaded() {
         return latenessMillis() >= OVERLOAD_ENDS_BELOW_MILLIS
-                && slow.wasSevere()
-                && (lag.isShort() || lateness.wasUneven());
+                && delays.wereSevere()
+                && (lag.isShort() || delays.wereUneven());
     }
 
     /** Whether to leave out the packets that only find a death sooner. They would add to a load that may be its cause. */
     boolean isHigh() {
-        return lag.isContended() || lag.isShort() || lateness.wasRecent();
+        return cores.areOverfull() || lag.isShort() || delays.wereMostLate();
     }
 
     /**
@@ -74,27 +92,28 @@ public final class Load {
      * is known to be prompt.
      */
     int delayOf(Endpoint neighbour, boolean suspect, boolean dialling) {
-        int latest = slow.latestMillis(neighbour);
-        boolean mayBeLate = suspect && (dialling || latest > 0 || lateness.wasRecent());
-        return Math.max(mayBeLate ? slow.worstMillis(neighbour) : latest, lateness.millis());
+        int latest = delays.latestMillis(neighbour);
+        boolean mayBeLate = suspect && (dialling || latest > 0 || delays.wereMostLate());
+        return Math.max(mayBeLate ? delays.worstMillis(neighbour) : latest, delays.medianMillis());
     }
 
     /**
      * What to add to the wait before each probe. A prompt link is suspected within a third of a second, so delays far below
-     * those that {@link #delayOf} counts would start false alarms, and their probes would lengthen the delays.
+     * those that {@link #delayOf} counts would start false alarms, and their probes would lengthen the delays. Other neighbours
+     * have no say on a link to our own guard, whose timing a destination's peers can see.
      */
-    int marginMillis() {
-        int quartile = lateness.quartileMillis();
-        return quartile < Lateness.NOTABLE_MILLIS ? 0 : Math.min(3 * quartile, Lateness.MAX_MILLIS);
+    int marginMillis(boolean toOwnGuard) {
+        int quartile = delays.quartileMillis();
+        long ofOthers = toOwnGuard || quartile < NOTABLE_MILLIS ? 0 : quartile;
+        return (int) Math.min(MARGINS * Math.max(ofOthers, cores.neededMillis()), Delays.MAX_COMMON_MILLIS);
     }
 
-    /** An answer that says how late the neighbour is, compared with the others. */
-    void onAnswer(SubnetShare from, int lateMillis) {
-        lateness.onAnswer(from, lateMillis);
+    void onAnswer(long subnet, Endpoint neighbour, int lateMillis) {
+        delays.onAnswer(subnet, neighbour, lateMillis);
     }
 
-    /** An answer that did not wait for our own line. */
-    void onOwnDelayOf(Endpoint neighbour, int lateMillis) {
-        slow.onAnswer(neighbour, lateMillis);
+    /** See {@link FullCores#onReport}. */
+    void onCoreWait(long percent, long packets) {
+        cores.onReport(percent, packets);
     }
 }

@@ -55,10 +55,16 @@ public interface Router {
     void reportLag(long millis);
 
     /**
-     * Reports the lag of only those timers for which the thread had slept, as often. That is the wait for a core that other
-     * processes have filled, and none of the router's own work.
+     * Reports, as often, for how long the thread has waited for a core, as a percentage of the time that it ran. Other threads cause that, and
+     * none of its own work does.
      */
-    void reportCoreWait(long millis);
+    void reportCoreWait(long percent);
+
+    /**
+     * The least time from the beginning of one turn to that of the next, whatever is due, unless the driver has left packets
+     * unread. It is 0 while cores are free.
+     */
+    long restMillis();
 
     /**
      * Offers only this much of the uplink, and refuses the tunnels that do not fit. Those already accepted keep their

@@ -190,8 +190,13 @@ final class SleepingRouter implements Router, Calls.Device {
     }
 
     @Override
-    public void reportCoreWait(long millis) {
-        router.reportCoreWait(millis);
+    public void reportCoreWait(long percent) {
+        router.reportCoreWait(percent);
+    }
+
+    @Override
+    public long restMillis() {
+        return router.restMillis();
     }
 
     @Override

@@ -49,7 +49,7 @@ class LatenessTest {
 
     @Test
     void fullCoresCauseItBeforeAnyNeighbourIsLate() {
-        coreWaits(0, 0, 4, 4);
+        coreWaits(800, 800, 800, 800, 800);
         assertThat(router.links.load().latenessMillis()).isPositive();
 
         talk(16_000);
@@ -57,8 +57,8 @@ class LatenessTest {
     }
 
     @Test
-    void aPauseOrACoarseTimerIsNotTakenForFullCores() {
-        coreWaits(8, 8, 9, 400, 8, 10, 10);
+    void aPauseOrBusyCoresAreNotTakenForFullOnes() {
+        coreWaits(200, 200, 250, 40_000, 200, 300, 300);
 
         assertThat(router.links.load().latenessMillis()).isZero();
     }
@@ -111,8 +111,8 @@ class LatenessTest {
                 .hasSize(6);
     }
 
-    private void coreWaits(int... millis) {
-        for (int each : millis) router.links.load().lag().onCoreWait(each);
+    private void coreWaits(int... percents) {
+        for (int each : percents) router.links.reportCoreWait(each);
     }
 
     private void delay(int count, int millis) {

@@ -195,11 +195,12 @@ class LivenessTest {
         Node guard = network.add();
         a.dial(b).hold();
         Objects.requireNonNull(a.links.dialApart(guard.contact())).hold();
-        for (int waitMillis : new int[] {0, 5, 5, 5, 5, 5}) a.links.load().lag().onCoreWait(waitMillis);
-        network.run(5_000);
-
-        assertThat(keepalivesFrom(b, 25_000)).isBetween(1, 2);
-        assertThat(keepalivesFrom(guard, 25_000)).isBetween(9, 11);
+        runOnFullCores(10_000);
+        network.log.clear();
+        runOnFullCores(25_000);
+        assertThat(network.sentBy(b)).hasSizeBetween(1, 2);
+        assertThat(network.sentBy(guard)).hasSizeBetween(9, 11);
+        for (int second = 0; second < 10; second++, network.run(1_000)) a.links.reportCoreWait(0);
         network.run(25_000);
         assertThat(keepalivesFrom(b, 25_000)).isBetween(9, 11);
         assertThat(a.suspicions).isEmpty();
@@ -291,6 +292,10 @@ class LivenessTest {
         link.send(Node.frame(1, 1100));
         assertThat(network.runUntil(() -> !link.isAlive())).isLessThan(10_000);
         assertThat(a.closings).containsExactly(true);
+    }
+
+    private void runOnFullCores(int millis) {
+        for (int left = millis; left > 0; left -= 1_000, network.run(1_000)) a.links.reportCoreWait(800);
     }
 
     private void talkOn(Link link, int millis) {

@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.BiConsumer;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.core.crypto.Seed;
@@ -41,7 +42,8 @@ public final class AotTraining {
     public static void main(String[] arguments) {
         UserLocale.confine();
         try {
-            train(Testnet.plan(Path.of(arguments[0]), Testnet.MIN_ROUTERS));
+            useNetwork(Path.of(arguments[0]), AotTraining::runCommands);
+            trainBridge();
         } catch (IOException | Problem e) {
             System.err.println("The training run for the start-up cache stopped early: " + e.getMessage());
         } finally {
@@ -49,16 +51,14 @@ public final class AotTraining {
         }
     }
 
-    private static void train(Testnet network) throws IOException, Problem {
+    /** Starts a small network in this process, and sends a message. {@code whileOpen} then gets the sender's data directory and the address. */
+    public static void useNetwork(Path directory, BiConsumer<String, String> whileOpen) throws IOException, Problem {
+        Testnet network = Testnet.plan(directory, Testnet.MIN_ROUTERS);
         Path bootstrap = network.directory().resolve("bootstrap");
         for (LocalRouter router : network.routers()) {
             Daemon.start(Settings.testnet(router.data(), router.address(), bootstrap, router.floodfill(), UP_KBIT));
         }
         String data = network.routers().getFirst().data().toString();
-        Main.commandLine("router").parseArgs("router", "--data", data, "--listen", "127.0.0.1:1", "--up-kbit", "1");
-        Main.run("card", "--data", data, "--listen", "127.0.0.1:1");
-        Main.run("status", "--data", data);
-
         try (Client receiver = Client.connect(network.routers().getLast().data());
                 Client sender = Client.connect(Path.of(data))) {
             String address = receiver.openOneCopyMailbox("receiver");
@@ -69,9 +69,16 @@ public final class AotTraining {
                 Client.await(receiver.ack(message));
                 break;
             }
-            Main.run("ping", "--data", data, address);
+            whileOpen.accept(data, address);
         }
-        trainBridge();
+    }
+
+    private static void runCommands(String data, String address) {
+        Main.commandLine("router").parseArgs("router", "--data", data, "--listen", "127.0.0.1:1", "--up-kbit", "1");
+        Main.run("card", "--data", data, "--listen", "127.0.0.1:1");
+        Main.run("status", "--data", data);
+
+        Main.run("ping", "--data", data, address);
     }
 
     /** The bridge speaks no TLS, so the first card fails, having loaded most of that. */

@@ -9,13 +9,14 @@ import java.nio.file.Path;
 import java.util.jar.JarFile;
 import org.hollowmere.client.Json;
 import org.hollowmere.client.SocketPath;
+import org.hollowmere.daemon.cli.AotTraining;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.UserLocale;
 
 /**
- * The training run for the JVM's start-up cache: a router starts, opens a destination, loads its classes and
- * stops.
+ * The training run for the JVM's start-up cache: a benchmark's router starts and opens a destination. Then the
+ * network of the shipped cache's training runs, so that a router's start costs here what it costs its users.
  */
 public final class BenchAotTraining {
     private BenchAotTraining() {}
@@ -33,6 +34,11 @@ public final class BenchAotTraining {
             @Override
             public int read() throws IOException {
                 openDestination(new DataDirectory(Path.of(args[2])).apiSocket());
+                try {
+                    AotTraining.useNetwork(Path.of(args[2], "network"), (_, _) -> {});
+                } catch (Problem e) {
+                    throw new IOException(e);
+                }
                 for (String jar : Launcher.classPath().split(File.pathSeparator, -1)) loadCore(jar);
                 return -1;
             }
@@ -48,7 +54,7 @@ public final class BenchAotTraining {
         }
     }
 
-    /** Loads the core's classes explicitly, since a router without peers never runs most of the protocol. */
+    /** Loads the core's classes explicitly, since a calm network never runs some of them. */
     private static void loadCore(String jar) throws IOException {
         if (!jar.endsWith(".jar")) return;
         try (var file = new JarFile(jar)) {

@@ -90,7 +90,7 @@ public final class CircuitManager {
         this.relays = relays;
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
-        budget = new BuildBudget(env.timers(), links.load().lag(), links.load()::latenessMillis, this::buildsUnderWay);
+        budget = new BuildBudget(env.timers(), links.load()::isBehind, this::buildsUnderWay);
         priority = new BuildPriority(env);
         reputation = new Reputation(env.timers());
         selector = new PathSelector(env.random(), internet, relays, reputation, policy);
@@ -235,6 +235,11 @@ public final class CircuitManager {
     /** For an answer through a tunnel, whose absence would cost the tunnel. */
     AdaptiveTimeout timeout(Runnable action) {
         return new AdaptiveTimeout(env.timers(), this::patienceMillis, action);
+    }
+
+    /** What rests add to a round trip through a tunnel: half of one at each hop, each way. */
+    long restsMillis() {
+        return Onion.HOPS * links.load().restPerHopMillis();
     }
 
     long latenessMillis() {

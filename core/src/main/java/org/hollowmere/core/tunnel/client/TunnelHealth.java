@@ -79,7 +79,7 @@ final class TunnelHealth {
     }
 
     long roundTripMillis() {
-        return roundTrip;
+        return roundTrip + tunnel.pool.restsMillis();
     }
 
     long queueDelayMillis() {
@@ -131,7 +131,10 @@ final class TunnelHealth {
         if (!echoTimeout.isSet()) sendEcho();
         if (stalled) return;
         setStalled(true);
-        stallTimeout.after(tunnel.circuit.link.isSuspected() ? MAX_OWN_STALL_MILLIS : MAX_STALL_MILLIS);
+        stallTimeout.after(
+                tunnel.circuit.link.isSuspected()
+                        ? MAX_OWN_STALL_MILLIS
+                        : MAX_STALL_MILLIS + tunnel.pool.restsMillis());
         tunnel.pool.onStall(tunnel);
     }
 
@@ -199,6 +202,7 @@ final class TunnelHealth {
     private void onEchoMissed() {
         if (!tunnel.pool.isUplinkBacklogged()) echoesMissed++;
         if (echoesHeard == 0 || echoesMissed == 2 * MISSES_TO_REPLACE) {
+
             tunnel.pool.onSilentTunnel();
             tunnel.circuit.penaliseHops();
             tunnel.onLost();
