@@ -12,9 +12,9 @@ import org.hollowmere.core.time.Timers;
  */
 final class FullCores {
     /** On cores that are 90% busy, a thread waits about so long for one, as a percentage of the time for which it runs. */
-    private static final long FULL_FROM_PERCENT = 250;
+    private static final long FULL_FROM_PERCENT = 400;
     /** One bad second must not count for much. */
-    private static final long MAX_PERCENT = 800;
+    private static final long MAX_PERCENT = 950;
     /** The rest approaches so much for each further percent. */
     private static final long MICROS_PER_PERCENT = 300;
     /** It takes so many reports to get most of the way. With fewer, all of a machine's routers overshoot together. */
