@@ -6,6 +6,7 @@ Written by `scripts/journal-index`.
 
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [A busy mailbox with hosts takes minutes to open after a start](busy-mailbox-opens-slowly.md)
+- [Byte streams hung under heavy load and faults](byte-streams-hang-under-faults.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [A damaged JPEG 2000 picture keeps the cleaner busy](damaged-jpeg-2000-hangs-the-cleaner.md)
 - [An unlisted router with an empty disk stays away if its cards and the lowest third have died](empty-disk-and-dead-holders.md)
