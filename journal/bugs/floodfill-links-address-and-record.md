@@ -38,12 +38,14 @@ So whoever seized a floodfill had the IP address beside that day's blinded key, 
 **The first version missed two cases**, which the new judge showed in 7 of 38 seeds of `--explore --ranges`. A guard that a new network had outgrown was no longer passed over, though it still carried tunnels. And a former holder was told to forget only if its role had changed by the time that it was let go.
 Six of the seven no longer fail (`HostingRangesTest`). The seventh is below.
 
+**A third case had no fault at all,** in `BurstsTest`. Guards that had lost their role still held backups, so the rule for holders now binds guards too, and that test passes. How the record reached its relay was not traced: probably between two of the guard's tunnels. A router can have one or two holders fewer by this, and the cost below was counted before it.
+
 The rule for holders goes by the public role. To pass over the router's own holders instead would have kept them all. But a floodfill that knows an address would then see that it never gets that record, and so that it holds that router's backup, without waiting for a restart.
 
 The simulator's judge now looks for a backup beside its router's record (`paired`, in [the history](../../docs/history.md)). It excuses a pair for 60 s after a router has come or gone.
 
 **Cost: promise 4 is no longer certain in one case.** Among 14 relays that are all floodfills, a server has 4.7 holders where it had 7.3; among 9, 3.0 and 3.9; among 20, 8.7 and 10.6; among 40, ten as before.
-If it loses its disk while its cards and all those holders are dead, [it does not come back](empty-disk-and-dead-holders.md). That took the death of two thirds, and can now happen with half. Promise 2 ranks higher, and [fewer relays see each restart](few-see-every-restart.md).
+If it loses its disk while its cards and all those holders are dead, [it does not come back](empty-disk-and-dead-holders.md). That took the death of two thirds, and can now happen with half. And [fewer relays see each restart](few-see-every-restart.md).
 
 ## What is left
 

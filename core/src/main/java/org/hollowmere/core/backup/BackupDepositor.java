@@ -270,8 +270,10 @@ final class BackupDepositor {
                 .toList();
     }
 
+    /** A guard that has lost its role may have been given a record between two of its tunnels, so it is left out. */
     private List<Link> holders() {
         var holders = new ArrayList<>(source.guardLinks());
+        holders.removeIf(guard -> !mayHold(contactOf(guard)));
         holders.addAll(extraHolders.keySet());
         return holders;
     }
