@@ -1,10 +1,14 @@
 package org.hollowmere.lab.scenario;
 
 /**
- * The waits that propagation alone would cost, in milliseconds: one try over uniformly random three-hop tunnels, with
+ * The waits that propagation would cost, in milliseconds: one try over uniformly random three-hop tunnels, with
  * no loss, queues, handshakes or computing. That is 7 links out and 7 back, and for a first contact 8 more to ask a
  * floodfill through the sender's own tunnels. The lines' own delay, jitter and stalls count, and hops are on lines
  * without NAT.
+ *
+ * <p>A message of over 64 KiB also pays for its bytes on the sender's uplink or the receiver's downlink, whichever is
+ * narrower, and holds up the later messages of its conversation meanwhile. Relays' lines do not count, since more tunnels
+ * can share the load.
  */
 public record Floor(Percentiles all, Percentiles firstContact, Percentiles followUp) {
     public record Percentiles(long p50, long p90, long p99) {}

@@ -11,7 +11,9 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "floor", description = "Print the waits that propagation alone would cost in a scenario.")
+@Command(
+        name = "floor",
+        description = "Print the waits that propagation, and the bytes of long messages, would cost in a scenario.")
 @SuppressWarnings("NullAway.Init") // Picocli fills the fields.
 public final class FloorCommand implements Callable<Integer> {
     @Parameters(paramLabel = "SCENARIO", description = "A scenario file.")

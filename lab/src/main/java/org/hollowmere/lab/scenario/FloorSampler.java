@@ -9,19 +9,28 @@ import org.hollowmere.lab.scenario.Floor.Percentiles;
 import org.hollowmere.lab.scenario.Line.Quality;
 import org.hollowmere.lab.scenario.Scenario.Event;
 import org.hollowmere.lab.scenario.Scenario.Network;
+import org.hollowmere.lab.scenario.Scenario.Traffic;
 
 /** Draws the waits of a {@link Floor}. */
 final class FloorSampler {
     private static final int SAMPLES = 200_000;
+
+    /** Of a conversation's messages, so that one which never ends has a floor too. */
+    private static final int MAX_EARLIER = 50;
+
     private static final int RELAYS_EACH_WAY = 6;
     /** A receipt, or a lookup or its answer. */
     private static final int CONTROL_BYTES = 64;
+
+    /** Beside the distance, a shorter message's time on a line counts for little. */
+    private static final int LONG_MESSAGE_BYTES = 64 << 10;
 
     private static final int MAX_PAYLOAD = Quality.DEFAULT.mtu() - Line.IP_AND_UDP_HEADERS;
 
     private final Scenario scenario;
     private final Network network;
     private final boolean countsTransmissionAndLoss;
+    private final boolean countsLongMessages;
     private final List<Line> relayLines;
     private final List<Event> degradations;
     private final RandomGenerator random = new SplittableRandom(0);
@@ -29,6 +38,8 @@ final class FloorSampler {
     private final RandomGenerator lineRandom = new SplittableRandom(1);
 
     private final RandomGenerator changeRandom = new SplittableRandom(2);
+    private final RandomGenerator queueRandom = new SplittableRandom(3);
+
     /** When the message that is being drawn was sent, from the start of the traffic. */
     private long sentAt;
 
@@ -41,6 +52,8 @@ final class FloorSampler {
         this.scenario = scenario;
         this.network = scenario.network();
         this.countsTransmissionAndLoss = countsTransmissionAndLoss;
+        this.countsLongMessages = !countsTransmissionAndLoss
+                && scenario.traffic().sizes().stream().anyMatch(size -> size.max() > LONG_MESSAGE_BYTES);
         List<Line> open = network.lines().stream()
                 .filter(line -> !line.hasNat() && line.share() > 0)
                 .toList();
@@ -56,16 +69,35 @@ final class FloorSampler {
             sentAt = (long) (changeRandom.nextDouble() * (double) scenario.durationMillis());
             Host sender = host(network.lines());
             Host target = host(network.lines());
+            int bytes = scenario.traffic().drawSize(lineRandom);
             double wait =
-                    trip(sender, RELAYS_EACH_WAY, target, scenario.traffic().drawSize(lineRandom))
-                            + trip(target, RELAYS_EACH_WAY, sender, CONTROL_BYTES);
-            if (random.nextDouble() < firstContactShare) {
-                wait += trip(sender, RELAYS_EACH_WAY + 1, sender, CONTROL_BYTES);
+                    trip(sender, RELAYS_EACH_WAY, target, bytes) + trip(target, RELAYS_EACH_WAY, sender, CONTROL_BYTES);
+            boolean isFirst = random.nextDouble() < firstContactShare;
+            if (isFirst) wait += trip(sender, RELAYS_EACH_WAY + 1, sender, CONTROL_BYTES);
+            if (countsLongMessages) {
+                int kbit = Math.min(sender.upKbit(), target.line().downKbit());
+                wait += longMessageMillis(bytes, kbit) + (isFirst ? 0 : queueMillis(kbit));
             }
             waits[i] = Math.round(wait);
         }
         Arrays.sort(waits);
         return new Percentiles(waits[SAMPLES / 2], waits[SAMPLES * 9 / 10], waits[SAMPLES * 99 / 100]);
+    }
+
+    private static double longMessageMillis(int bytes, int kbit) {
+        return bytes > LONG_MESSAGE_BYTES ? 8.0 * bytes / kbit : 0;
+    }
+
+    /** How long a further message waits behind the earlier ones of its conversation, by Lindley's recursion. */
+    private double queueMillis(int kbit) {
+        Traffic traffic = scenario.traffic();
+        double queue = 0;
+        int earlier = 0;
+        do {
+            queue += longMessageMillis(traffic.drawSize(queueRandom), kbit);
+            queue = Math.max(0, queue - traffic.gapMillis() * SeededRandom.exponential(queueRandom));
+        } while (++earlier < MAX_EARLIER && queueRandom.nextDouble() * traffic.messagesPerConversation() >= 1);
+        return queue;
     }
 
     private Host host(List<Line> lines) {

@@ -72,6 +72,28 @@ class ScenarioReaderTest {
         assertThat(Floor.of(Scenarios.read("everyday")).all().p99()).isCloseTo(1560, withinPercentage(1));
     }
 
+    @Test
+    void theFloorCountsALongMessagesBytesAndThoseThatItWaitsBehind() throws BadScenario {
+        Floor brief = Floor.of(attachments(100));
+        Floor megabyte = Floor.of(attachments(1_000_000));
+
+        assertThat(megabyte.firstContact().p50() - brief.firstContact().p50()).isEqualTo(2_000);
+        assertThat(megabyte.followUp().p50() - brief.followUp().p50())
+                .as("behind two messages or so, since they come at once")
+                .isBetween(5_500L, 6_500L);
+    }
+
+    /** On lines of 4 Mbit/s. */
+    private static Scenario attachments(int bytes) throws BadScenario {
+        return Scenarios.read(
+                "attachments",
+                "traffic.sizes.0.min=" + bytes,
+                "traffic.sizes.0.max=" + bytes,
+                "traffic.gap_s=0.001",
+                "network.lines.0.up_kbit=4000",
+                "network.lines.1.up_kbit=4000");
+    }
+
     /** The figures are those of an independent implementation. */
     @Test
     void theFloorCountsTheLinesOwnDelayJitterAndStalls() throws BadScenario {
