@@ -28,6 +28,13 @@ public final class ScenarioOptions {
         return ScenarioReader.read(file, overrides());
     }
 
+    /** With that seed, whatever the file and these options say. */
+    public Scenario read(Path file, long otherSeed) throws BadScenario {
+        Map<String, String> overrides = overrides();
+        overrides.put("seed", Long.toString(otherSeed));
+        return ScenarioReader.read(file, overrides);
+    }
+
     /** The file and these options as shell words, for a command that replays the run. */
     public String arguments(Path file) {
         var words = new StringBuilder(quoted(file.toString()));

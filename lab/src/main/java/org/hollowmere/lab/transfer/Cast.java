@@ -10,6 +10,7 @@ import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.SeededRandom;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.text.Problem;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who does what, drawn from the scenario's seed. None is a floodfill.
@@ -29,9 +30,7 @@ record Cast(List<Pair> pairs, List<PlannedRouter> hosts, PlannedRouter source, P
         Collections.shuffle(free, random);
         var senders = new ArrayList<>(free);
         senders.removeIf(router -> !router.line().name().equals(line));
-        if (senders.size() < 3 || free.size() < Seating.SEATS + 2)
-            throw new Problem(
-                    "Too few routers have the line '" + line + "'.", "Give another --line, or more --routers.");
+        if (senders.size() < 3 || free.size() < Seating.SEATS + 2) throw tooFewOn(line);
         PlannedRouter source = senders.removeLast();
         PlannedRouter desk = senders.removeLast();
         free.removeAll(List.of(source, desk));
@@ -42,5 +41,28 @@ record Cast(List<Pair> pairs, List<PlannedRouter> hosts, PlannedRouter source, P
         }
         free.sort(Comparator.comparingInt(router -> -router.line().upKbit()));
         return new Cast(pairs, List.copyOf(free.subList(0, Seating.SEATS)), source, desk);
+    }
+
+    /** Both ends are on the line of that name. */
+    static List<Pair> pairsOn(Plan plan, String line, int count, RandomGenerator random) throws Problem {
+        List<PlannedRouter> ends = plan.routers().subList(0, plan.scenario().routers()).stream()
+                .filter(router -> !router.floodfill() && router.line().name().equals(line))
+                .toList();
+        if (ends.size() < 2) throw tooFewOn(line);
+        var pairs = new ArrayList<Pair>();
+        while (pairs.size() < count) {
+            int from = random.nextInt(ends.size());
+            int to = (from + 1 + random.nextInt(ends.size() - 1)) % ends.size();
+            pairs.add(new Pair(ends.get(from), ends.get(to)));
+        }
+        return pairs;
+    }
+
+    static String lineOrLast(Plan plan, @Nullable String line) {
+        return line != null ? line : plan.scenario().network().lines().getLast().name();
+    }
+
+    private static Problem tooFewOn(String line) {
+        return new Problem("Too few routers have the line '" + line + "'.", "Give another --line, or more --routers.");
     }
 }

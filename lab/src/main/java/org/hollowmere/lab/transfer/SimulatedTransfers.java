@@ -79,6 +79,8 @@ final class SimulatedTransfers implements Script {
     }
 
     private final class Attempt {
+        private final SimulatedPair transferEnds;
+        private final SimulatedPair chatEnds;
         private final SimulatedStream transfer;
         private final SimulatedStream chat;
         private Step step = Step.OPENING;
@@ -88,13 +90,15 @@ final class SimulatedTransfers implements Script {
         private double took;
 
         Attempt(Cast.Pair pair, Routers routers) {
-            transfer = new SimulatedStream(pair, routers, () -> now, random);
-            chat = new SimulatedStream(pair, routers, () -> now, random);
+            transferEnds = new SimulatedPair(pair, routers, () -> now, random);
+            chatEnds = new SimulatedPair(pair, routers, () -> now, random);
+            transfer = transferEnds.newStream();
+            chat = chatEnds.newStream();
         }
 
         /** False once it has added its time. */
         boolean advance(Payload payload) {
-            String failure = transfer.failure() != null ? transfer.failure() : chat.failure();
+            String failure = transferEnds.failure() != null ? transferEnds.failure() : chatEnds.failure();
             if (failure != null || now - stepBegan > limit.toMillis()) {
                 table.remark("failed: " + Objects.requireNonNullElse(failure, "over the limit"));
                 return end(Double.POSITIVE_INFINITY);
@@ -126,7 +130,7 @@ final class SimulatedTransfers implements Script {
 
         private boolean isStepDone(Payload payload) {
             return switch (step) {
-                case OPENING -> transfer.isReady() && chat.isReady();
+                case OPENING -> transferEnds.isReady() && chatEnds.isReady();
                 case GREETING, DRAINING -> transfer.isIdle() && chat.isIdle();
                 case CHATTING -> now >= stepBegan + CHAT_ALONE_MILLIS;
                 case SENDING -> sent >= payload.length() && transfer.isIdle();
@@ -135,8 +139,8 @@ final class SimulatedTransfers implements Script {
 
         private boolean end(double time) {
             seconds.add(time);
-            transfer.close();
-            chat.close();
+            transferEnds.close();
+            chatEnds.close();
             return false;
         }
     }

@@ -25,9 +25,13 @@ final class Table {
         return values.stream().sorted().toList().get(Math.ceilDiv(values.size() * percent, 100) - 1);
     }
 
+    static double secondsOnTheLine(long bytes, PlannedRouter sender) {
+        return bytes / (sender.line().upKbit() * 125.0);
+    }
+
     /** A transfer that failed took for ever. */
     void add(String via, long bytes, PlannedRouter sender, double roundTrip, List<Double> seconds) {
-        double onTheLine = bytes / (sender.line().upKbit() * 125.0);
+        double onTheLine = secondsOnTheLine(bytes, sender);
         double median = percentile(seconds, 50);
         anyFailed |= seconds.contains(Double.POSITIVE_INFINITY);
         out.printf(

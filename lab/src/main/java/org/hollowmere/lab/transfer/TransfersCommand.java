@@ -93,12 +93,7 @@ public final class TransfersCommand implements Callable<Integer> {
         List<Payload> payloads =
                 sizes.stream().map(size -> new Payload(bytesIn(size))).toList();
         var plan = new Plan(options.read(file));
-        Cast cast = Cast.draw(
-                plan,
-                line != null
-                        ? line
-                        : plan.scenario().network().lines().getLast().name(),
-                pairs);
+        Cast cast = Cast.draw(plan, Cast.lineOrLast(plan, line), pairs);
         var table = new Table(spec.commandLine().getOut());
         Path scratch = Files.createTempDirectory("transfers");
         try {
@@ -134,12 +129,16 @@ public final class TransfersCommand implements Callable<Integer> {
     }
 
     private long bytesIn(String size) {
+        return bytesIn(size, spec);
+    }
+
+    static long bytesIn(String size, CommandSpec spec) {
         try {
             long bytes = DataSize.parse(size);
             if (bytes < 1) throw new Malformed("is under one byte");
             return bytes;
         } catch (Malformed e) {
-            throw usage("'" + size + "' " + e.getMessage());
+            throw new ParameterException(spec.commandLine(), "'" + size + "' " + e.getMessage());
         }
     }
 

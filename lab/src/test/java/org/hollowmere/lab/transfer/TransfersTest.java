@@ -40,4 +40,34 @@ class TransfersTest {
         assertThat(out.toString()).containsPattern(" 1000000 +8.0 +\\d").containsPattern(" 30000000 +8.0 +failed");
         assertThat(status).isOne();
     }
+
+    @Test
+    @Tag("slow")
+    void everyCaseOfEverySeedIsTimedAndNoneBeatsItsLine() {
+        var out = new StringWriter();
+
+        int status = new CommandLine(new SizesCommand())
+                .setOut(new PrintWriter(out))
+                .execute(
+                        "../scenarios/transfers/sizes.json --routers 40 --line home-open --pairs 1 --seeds 2 --sizes 1MB --chat"
+                                .split(" ", -1));
+
+        assertThat(out.toString())
+                .containsPattern("first +1000000 +2 +[1-9]")
+                .containsPattern("warm +1000000 +2 +[1-9].* alone, .* beside it")
+                .containsPattern("again +1000000 +2 +[1-9]");
+        assertThat(status).isZero();
+    }
+
+    @Test
+    void aSizeThatNoMessageCanHaveIsRefused() {
+        var err = new StringWriter();
+
+        int status = new CommandLine(new SizesCommand())
+                .setErr(new PrintWriter(err))
+                .execute("../scenarios/transfers/sizes.json", "--sizes", "2MB");
+
+        assertThat(err.toString()).contains("at most 1MiB");
+        assertThat(status).isEqualTo(2);
+    }
 }
