@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: ResendOrderTest.whatFollowsAResendIsShownAfterItsOriginal, ReadingTest.aStreamThatOnlyWaitsBehindThemKeepsItsOrder
+    Test: ResendOrderTest.whatFollowsAResendIsShownAfterItsOriginal, MailStories.whatFollowsAResendIsShownAfterItsOriginal, MailSearchTest.storiesOfResendsThatAFileDidNotStore, ReadingTest.aStreamThatOnlyWaitsBehindThemKeepsItsOrder
     Found by: a run on real processes, for 9 keys in 38,000 sends, at 602ed1e39 and a5ca5c51e
 
 **How it shows.** A sender sends a keyed message on one stream, sends it again on a second, and then another message. The reader is shown that last one first, in the run by up to 45 s. Nothing is lost or repeated, and the messages that each stream shows are in order.
@@ -12,10 +12,25 @@
 1. **A known resend is not stored.** If two hosts have the original, the mailbox confirms the resend and leaves a hole in `seq`. Nothing then says that the next message must wait. So it overtakes whenever the original's stream waits, as for a picked copy in the drop. The test shows this, with a sender who keeps its order.
 2. **Picks that wait for each other.** The reader [goes past one repeat](../../docs/protocol/mail.md#rules). That cannot be avoided for one stream of the cycle, but `Reading.giveUpDeadlock` may choose a stream that only waits behind it.
 
-**No search judges it.** `MailModel.checkOrder` skips every keyed predecessor. The random model stores every resend, and its judge excuses whatever the design says that it went past.
+**No search judged it.** `MailModel.checkOrder` skipped every keyed predecessor. The random model stores every resend, and its judge excuses whatever the design says that it went past.
 
-**Cure.** Hosts are now offered every resend whose key is not done, as in the model, and the reader follows the waits into the cycle before it goes past anything. A file needs neither, since it shows mail in the order in which it came.
+**Cure.** Hosts are now offered every resend whose key is not done, as in the model, and the reader follows the waits into the cycle before it goes past anything.
 
 The first try simply deleted the check for originals. A full mailbox then refused a resend of what it had, which two stories forbid. So that check now follows a refusal for lack of room, and the stream ends there. A resend by address takes room more often than it did.
 
-**What is left.** One stream of a cycle still goes ahead, which the socket's page says. `MailModel` should require that a keyed predecessor was shown or acknowledged, unless its sender's streams have the keys in different orders. The run on real processes has not been repeated.
+**The cure left files out, wrongly.** The guess was that a file shows its mail in the order in which it came. But after a start, a letter behind an erased one and a hole in `seq` waits until the file has been asked about that, and after a move any stream can wait. So a file now stores resends too, which deletes a special case.
+
+**The judge now has the rule.** Before a message is shown, each keyed one ahead of it on its stream must have been shown on that connection in some copy, or be acknowledged or expired.
+
+| code | stories | failed by that rule |
+| --- | --- | --- |
+| fe39cb7e with its cure (de0ded35) reverted | 360 | 28 |
+| fe39cb7e | about 3,000 | 11 |
+| with resends stored in files, and no allowance for a liar | 8,400, among them the same | 8, all as in the second case below |
+
+**What is left,** and what the judge allows:
+
+1. Streams that have the same keys in different orders. One goes ahead, which the socket's page says.
+2. One host lies while another is silent, an ack has passed a resend, and the message has been shown before. The liar hides the resend's skip, so the ack seems to name the message, which is withheld until the third host is heard. What follows it is shown meanwhile.
+   The reader sees just what it would if one host were down and the message acknowledged. To wait there would stop every stream with keys while any host is down, and to show the message would repeat acknowledged mail. Its first showing was in order. No second reader has checked this argument.
+3. A resend that an earlier release confirmed without storing it. Nothing records its place.

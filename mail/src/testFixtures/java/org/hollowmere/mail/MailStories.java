@@ -86,6 +86,19 @@ abstract class MailStories {
         assertThat(texts()).containsExactly("", "three");
     }
 
+    /** The original follows a hole in {@code seq} and an erased parcel, so a new run must first ask what became of those. */
+    @Test
+    void whatFollowsAResendIsShownAfterItsOriginal() throws Exception {
+        store.warmUp();
+        store(Mail.withKey(stored("a", 0, "read"), "first"));
+        Mail.ack(store, Map.of("a", 0L), Mail.read(store), start);
+        store(Mail.withKey(stored("a", 1, "read"), "first"), Mail.withKey(stored("a", 2, "original"), "second"));
+        store(Mail.withKey(stored("b", 0, "original"), "second"), stored("b", 1, "next"));
+        reopen();
+
+        assertThat(texts()).containsExactly("original", "next");
+    }
+
     @Test
     void aLabelKeepsItsType() throws Exception {
         store(stored(7L, 0, "a number"), stored("8", 0, "a string"));

@@ -24,7 +24,9 @@ final class MailHistory {
     /** The model then goes on by that clock. */
     static MailModel replay(String history, LongSupplier clock) {
         var replay = new MailHistory();
+        replay.model.isOfEarlierRelease = true;
         history.lines().forEach(line -> replay.take(line.split(" ")));
+        replay.model.isOfEarlierRelease = false;
         replay.now = clock;
         return replay.model;
     }

@@ -36,7 +36,7 @@ final class MailModel {
 
     /** Why less is promised of some mail. */
     enum Excuse {
-        /** While the honest signer is unheard, a liar can have mail repeated or renamed. */
+        /** While the honest signer is unheard, a liar can have mail repeated or renamed, or a repeat withheld. */
         LIAR,
         /** A failed letter may then be shown from one host, and be gone later. */
         FULL_DISK,
@@ -71,6 +71,7 @@ final class MailModel {
         /** As its receipt says, or 0. */
         long storedUntil;
 
+        private long sentAt;
         private long expiresAt = NEVER;
         private boolean isRefused;
 
@@ -84,6 +85,19 @@ final class MailModel {
 
         private List<Copy> before() {
             return stream.subList(0, stream.indexOf(this));
+        }
+
+        /** Whether other streams have put it behind something that follows it here, so that no order suits them all. */
+        @SuppressWarnings("ReferenceEquality")
+        private boolean isInCycle() {
+            var ahead = new ArrayList<>(List.of(mail));
+            for (int i = 0; i < ahead.size(); i++)
+                for (Copy other : ahead.get(i).copies)
+                    for (Copy it : other.stream == stream ? List.<Copy>of() : other.before())
+                        if (!ahead.contains(it.mail)) ahead.add(it.mail);
+            return stream.stream()
+                    .skip(before().size() + 1L)
+                    .anyMatch(it -> it.mail != mail && ahead.contains(it.mail));
         }
     }
 
@@ -141,9 +155,12 @@ final class MailModel {
             for (Showing before : shown)
                 check(!before.stream.equals(next.stream) || before.seq < next.seq, "out of order", copy.text);
             for (Copy earlier : copy.before()) {
-                if (!earlier.mail.key.isEmpty()
-                        || earlier.mail.showings.stream().anyMatch(it -> it.connection.equals(this))
+                if (earlier.mail.showings.stream().anyMatch(it -> it.connection.equals(this))
                         || acks.stream().anyMatch(it -> it.mayName(earlier.mail))) continue;
+                if (!earlier.mail.key.isEmpty()) {
+                    check(mayBeOvertaken(earlier), "overtaken", earlier.text + " by " + copy.text);
+                    continue;
+                }
                 // A keyed message may be shown alone, and then says nothing of its stream.
                 boolean isTold = next.gap || !copy.mail.key.isEmpty() || mayKnowOfGapAfter(earlier);
                 check(hasExpired(earlier) && isTold, "skipped", earlier.text);
@@ -340,6 +357,9 @@ final class MailModel {
     final List<Ack> sentAcks = new ArrayList<>();
     final List<Deletion> sentDeletions = new ArrayList<>();
 
+    /** While that release's history is replayed. */
+    boolean isOfEarlierRelease;
+
     private final LongSupplier now;
     private final Map<String, Copy> byText = new LinkedHashMap<>();
     private final Map<String, List<Copy>> streams = new HashMap<>();
@@ -371,6 +391,7 @@ final class MailModel {
         for (Deletion it : List.copyOf(deletions)) if (it.isKilled) it.end(true);
         record("sent", text, mail.key.isEmpty() ? "-" : mail.key);
         var copy = new Copy(text, mail);
+        copy.sentAt = ++clock;
         mail.copies.add(copy);
         byText.put(text, copy);
         return copy;
@@ -450,6 +471,18 @@ final class MailModel {
 
     private boolean isOwed(Copy copy) {
         return copy.storedUntil > 0 && !hasExpired(copy) && acks.stream().noneMatch(it -> it.mayName(copy.mail));
+    }
+
+    /** Of a keyed message that is unacknowledged, and that a connection has not been shown in any copy. */
+    private boolean mayBeOvertaken(Copy copy) {
+        Mail mail = copy.mail;
+        boolean isPassed =
+                acks.stream().flatMap(it -> it.upTo.copy.before().stream()).anyMatch(it -> it.mail == mail);
+        // Beside a liar, an ack that has only passed a resend can look like the message's own.
+        if (excuses.contains(Excuse.LIAR) && isPassed && !mail.showings.isEmpty()) return true;
+        // An earlier release kept no trace of a resend.
+        boolean mayBeUnstored = (isOfEarlierRelease || copy.sentAt <= upgradedAt) && mail.copies.getFirst() != copy;
+        return mayBeUnstored || hasExpired(copy) || copy.isInCycle();
     }
 
     private boolean hasExpired(Copy copy) {

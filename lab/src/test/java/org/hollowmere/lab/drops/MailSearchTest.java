@@ -112,6 +112,15 @@ class MailSearchTest {
                 world -> assertThat(new DrawnMailStory(world).hostile().tell()).isPositive());
     }
 
+    /** In the first the mail stayed in its file, and in the others it had moved. */
+    @ParameterizedTest
+    @ValueSource(longs = {3200017, 3120064, 3120077, 3150002})
+    void storiesOfResendsThatAFileDidNotStore(long seed) throws Exception {
+        World.run(
+                seed,
+                world -> assertThat(new DrawnMailStory(world).hostile().tell()).isPositive());
+    }
+
     @Test
     void aMessageWhoseTextAFileHasErasedIsNotShownEmptyAfterAMove() throws Exception {
         World.run(

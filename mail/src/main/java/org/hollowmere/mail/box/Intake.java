@@ -88,9 +88,9 @@ final class Intake {
     }
 
     /**
-     * Hosts are offered a resend of unread mail, so that what follows it on its stream waits until the original has been shown. If they
-     * have no room, the original's receipt counts for it, and its stream takes no new mail. They may have lost an unread original in a
-     * break of which this run has not heard, so they are asked.
+     * A resend of unread mail is stored, so that what follows it on its stream waits until the original has been shown. If there is no
+     * room, the original's receipt counts for it, and its stream takes no new mail. Hosts may have lost an unread original in a break of
+     * which this run has not heard, so they are asked.
      */
     private void confirmResendsWithoutRoom(List<Arrival> arrivals) throws StorageFailure {
         var originals = new TreeMap<Integer, Position>();
@@ -133,8 +133,7 @@ final class Intake {
         byte[] digest = MessageKey.digest(message.from(), arrival.key());
         Key key = keyOf(arrival);
         boolean hasOriginal = originalOf(key) != null;
-        // A file shows its mail in the order in which it came, so nothing overtakes an original there.
-        boolean isRepeated = isDone(key) || (hasOriginal && !storage.isRemote());
+        boolean isRepeated = isDone(key);
         Verdict refusal = arrival.inflow().refusal().get();
         if (refusal != null) {
             verdicts.add(refusal);
