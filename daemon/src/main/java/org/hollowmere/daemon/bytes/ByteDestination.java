@@ -44,6 +44,7 @@ public final class ByteDestination {
     private final Quota quota;
     private final FairPool<ByteDestination>.Group calls;
     private final WeightedLru<ByteStream> idlest;
+    private final WriterQueue writers;
     private final Reactor reactor;
     private final Map<Stream, ByteStream> streams = new HashMap<>();
     private final Destination destination;
@@ -65,6 +66,7 @@ public final class ByteDestination {
         this.calls = calls;
         this.reactor = reactor;
         idlest = new WeightedLru<>(reactor::now);
+        writers = new WriterQueue(reactor);
         destination = router.open(keys, publish, new Events());
         datagrams = new Datagrams(destination, reactor);
     }
@@ -159,7 +161,7 @@ public final class ByteDestination {
             stream.abort(Reason.PEER_FULL);
             throw new Refused(Reason.NO_CAPACITY);
         }
-        var bytes = new ByteStream(stream, ports, caller, quota, reactor);
+        var bytes = new ByteStream(stream, ports, caller, quota, writers, reactor);
         if (!caller) bytes.hold(new CallPlace(calls.holding(stream.peer(), this), idlest.entry(bytes)));
         streams.put(stream, bytes);
         return bytes;

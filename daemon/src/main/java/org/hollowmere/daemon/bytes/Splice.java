@@ -32,7 +32,6 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
     private final Timer pause;
     private @Nullable Replies owed;
     private Consumer<Boolean> onOutcome;
-    private boolean clientSpoke;
     private boolean done;
 
     private Splice(LocalSocket socket, ByteStream stream, @Nullable Replies owed, Reactor reactor) {
@@ -63,7 +62,7 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
     }
 
     public boolean hasClientSpoken() {
-        return clientSpoke;
+        return stream.hasHadInput();
     }
 
     /** Says "connected" without waiting any longer for the peer to accept. A refusal will then be a reset. */
@@ -71,7 +70,7 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
         if (owed == null || done) return;
         socket.send(owed.connected());
         owed = null;
-        if (!clientSpoke) pause.after(PAUSE_AFTER_REPLY_MILLIS);
+        if (!hasClientSpoken()) pause.after(PAUSE_AFTER_REPLY_MILLIS);
     }
 
     @Override
@@ -109,20 +108,8 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
     }
 
     private void pumpToPeer() throws IOException {
-        int room;
-        while ((room = stream.room()) > 0) {
-            int waiting = socket.peek(room).length;
-            if (waiting > 0) {
-                clientSpoke = true;
-                pause.cancel();
-                room = stream.roomFor(waiting);
-                if (room == 0) break;
-                stream.write(socket.take(room));
-            } else if (!socket.hasInputEnded() || !stream.finish()) {
-                break;
-            }
-        }
-        socket.watchInput(room > 0);
+        socket.watchInput(stream.fillFrom(socket));
+        if (hasClientSpoken()) pause.cancel();
     }
 
     private void pumpToSocket() throws IOException {

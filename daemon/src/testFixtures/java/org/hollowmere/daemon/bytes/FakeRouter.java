@@ -2,10 +2,12 @@ package org.hollowmere.daemon.bytes;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -88,6 +90,15 @@ public final class FakeRouter implements Opener {
     public void kill(Address address) {
         FakeDestination place = destinations.remove(address);
         if (place != null) place.ends.forEach(end -> end.dead = true);
+    }
+
+    /** Calls back the streams of a destination after {@link #admitsLength} has changed. The one that sent last comes last. */
+    public void offerRoom(Address address) {
+        FakeDestination place = Objects.requireNonNull(destinations.get(address));
+        place.ends.stream()
+                .sorted(Comparator.comparingInt(end -> end.lastMessage))
+                .toList()
+                .forEach(place.listener::onRoom);
     }
 
     /** A queue keeps arrivals in order, which timers with the same deadline do not. */
@@ -213,6 +224,7 @@ public final class FakeRouter implements Opener {
         @Nullable
         End other;
 
+        int lastMessage;
         long sent;
         long delivered;
         boolean closing;
@@ -240,6 +252,7 @@ public final class FakeRouter implements Opener {
                 throw new Refused(closing || dead ? Reason.STREAM_CLOSED : Reason.NO_CAPACITY);
             long seq = sent++;
             messages.add(message.data());
+            lastMessage = messages.size();
             deadlines.add(reactor.after(OUTCOME_WITHIN_MILLIS, () -> abort(Reason.TIMEOUT)));
             place.send(() -> arrive(seq, message));
             return seq;
