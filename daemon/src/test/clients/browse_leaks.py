@@ -24,6 +24,10 @@ const tries = ["http://11.0.0.9/", "https://name.example/",
   "http://127.0.0.1:81/", "http://localhost:81/", "http://[::1]:81/", "http://169.254.7.7/"]
   .map((url) => fetch(url, { mode: "no-cors" }));
 new WebSocket("ws://11.0.0.9/");
+if (isSecureContext) for (const host of ["11.0.0.9", "127.0.0.1:81", "quic.example"]) {
+  tries.push(new WebTransport(`https://${host}/`).ready);
+}
+document.cookie = "kept=1; Secure";
 const urls = ["stun:11.0.0.9", "stun:stun.example", "turn:11.0.0.9?transport=tcp",
   "turn:11.0.0.9?transport=udp", "turn:turn.example?transport=tcp"];
 const [near, far] = [0, 1].map(() => new RTCPeerConnection({ iceServers: [{ urls, username: "a", credential: "b" }] }));
@@ -41,7 +45,8 @@ for (const target of ["udp 1 11.0.0.9 9999 typ host", "tcp 1 11.0.0.9 9999 typ h
 await Promise.allSettled(tries);
 await new Promise((resume) => setTimeout(resume, 5000));
 const { timeZone } = Intl.DateTimeFormat().resolvedOptions();
-fetch(`/done?candidates=${candidates.length}&zone=${timeZone}&languages=${navigator.languages}`);
+fetch(`/done?candidates=${candidates.length}&zone=${timeZone}&languages=${navigator.languages}`
+  + `&subtle=${"subtle" in crypto}&cookie=${document.cookie}`);
 </script>"""
 
 launcher, work, mode = Path(sys.argv[1]), Path(sys.argv[2]), sys.argv[3]

@@ -8,9 +8,11 @@ import org.hollowmere.daemon.bytes.AllowedUsers;
 import org.hollowmere.daemon.bytes.ByteDestinations;
 import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.daemon.config.AppSettings;
+import org.hollowmere.daemon.config.NameFile;
 import org.hollowmere.daemon.sam.SamBridge;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.daemon.serve.Sites;
+import org.hollowmere.daemon.socks.ShortNames;
 import org.hollowmere.daemon.socks.SocksProxy;
 import org.hollowmere.node.LocalMemory;
 import org.hollowmere.node.RouterLoop;
@@ -43,7 +45,9 @@ final class Apps {
         var sites = new Sites(hosts, ports, crypto);
         for (Service service : settings.services()) offer(service, directory, sites);
         try {
-            if (settings.socksPort() != null) SocksProxy.start(settings.socksPort(), ports, hosts);
+            if (settings.socksPort() != null) {
+                SocksProxy.start(settings.socksPort(), ports, hosts, ShortNames.in(NameFile.in(directory), loop));
+            }
         } catch (IOException e) {
             throw cannotListen(settings.socksPort(), "--socks", e);
         }

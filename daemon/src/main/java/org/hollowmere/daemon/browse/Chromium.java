@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.text.Problem;
@@ -18,6 +20,7 @@ import org.hollowmere.text.Problem;
 public final class Chromium implements AutoCloseable {
     private static final List<String> PROGRAMS = List.of("chromium", "chromium-browser", "google-chrome");
     private static final Path MEMORY = Path.of("/dev/shm");
+    private static final Pattern PLAIN_ORIGIN = Pattern.compile("(?i)http://[a-z0-9.-]+(:[0-9]+)?");
     private static final String NO_DIRECT_UDP = "disable_non_proxied_udp";
 
     private static final List<String> FLAGS = List.of(
@@ -54,7 +57,9 @@ public final class Chromium implements AutoCloseable {
              "net": {"network_prediction_options": 2},
              "search": {"suggest_enabled": false},
              "profile": {"default_content_setting_values":
-               {"geolocation": 2, "media_stream_camera": 2, "media_stream_mic": 2, "notifications": 2}}}
+               {"geolocation": 2, "media_stream_camera": 2, "media_stream_mic": 2, "notifications": 2,
+                "sensors": 2, "idle_detection": 2, "local_fonts": 2, "window_placement": 2, "midi_sysex": 2,
+                "usb_guard": 2, "serial_guard": 2, "hid_guard": 2, "bluetooth_guard": 2, "payment_handler": 2}}}
             """.formatted(NO_DIRECT_UDP);
 
     private final Path profile;
@@ -117,6 +122,9 @@ public final class Chromium implements AutoCloseable {
         var command = new ArrayList<>(List.of(program, "--user-data-dir=" + profile));
         command.add("--proxy-server=socks5://127.0.0.1:" + socksPort);
         command.addAll(FLAGS);
+        Matcher origin = PLAIN_ORIGIN.matcher(url);
+        // An address is its site's key, and all is encrypted up to that site's router: which is what https promises.
+        if (origin.lookingAt()) command.add("--unsafely-treat-insecure-origin-as-secure=" + origin.group());
         command.add(url);
         var builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)

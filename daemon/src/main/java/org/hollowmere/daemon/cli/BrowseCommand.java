@@ -26,7 +26,11 @@ import picocli.CommandLine.Parameters;
 final class BrowseCommand implements Callable<Integer> {
     private static final Pattern URL = Pattern.compile("(?i)(https?://)?([a-z0-9.-]+)([:/?#].*)?");
 
-    @Parameters(arity = "0..1", paramLabel = "ADDRESS", description = "An address or a link to begin with.")
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "ADDRESS",
+            description =
+                    "An address or a link to begin with. A name in the data directory's file `names` may stand for the address.")
     private String address = "";
 
     @Option(
@@ -36,7 +40,7 @@ final class BrowseCommand implements Callable<Integer> {
             description = "The port of the router's proxy (default: ${DEFAULT-VALUE}).")
     private int socks = 7480;
 
-    /** For its {@code --config}, which may name the port. */
+    /** For its names, and its {@code --config}, which may name the port. */
     @Mixin
     DataOption data = new DataOption();
 
@@ -48,7 +52,7 @@ final class BrowseCommand implements Callable<Integer> {
         Optional<SiteInvitation> invited = invitation.read();
         String start =
                 address.isEmpty() && invited.isPresent() ? invited.get().site().revealText() : address;
-        String url = start.isEmpty() ? "about:blank" : urlOf(start);
+        String url = start.isEmpty() ? "about:blank" : urlOf(withAddress(start));
         if (invited.isPresent()) InvitationOption.requireFor(invited.get(), url);
         ProxyCheck.require(socks);
         if (invited.isEmpty()) return browse(socks, url);
@@ -58,6 +62,13 @@ final class BrowseCommand implements Callable<Integer> {
             throw Problem.cannot(
                     "open a port for the browser", e, "Other programs take the invitation as the SOCKS password.");
         }
+    }
+
+    /** The browser never sees the name, so no site learns it. */
+    private String withAddress(String link) throws Problem {
+        Matcher url = URL.matcher(link);
+        if (!url.matches()) return link;
+        return link.substring(0, url.start(2)) + data.resolve(url.group(2)) + link.substring(url.end(2));
     }
 
     private static int browse(int proxyPort, String url) throws Problem, InterruptedException {

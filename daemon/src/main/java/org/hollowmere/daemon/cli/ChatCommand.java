@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import org.hollowmere.chat.Chat;
 import org.hollowmere.chat.Screen;
 import org.hollowmere.client.Json;
+import org.hollowmere.daemon.config.Decoding;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;

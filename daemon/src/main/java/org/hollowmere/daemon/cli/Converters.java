@@ -8,6 +8,7 @@ import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.Pasted;
+import org.hollowmere.daemon.config.NameFile;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.traffic.DataSize;
 import org.hollowmere.daemon.traffic.MonthlyCap;
@@ -67,14 +68,22 @@ final class Converters {
         }
     }
 
-    /** The text of an address, or of a drop's. */
+    /** The text of an address, or a short name. */
+    static final class AddressOrName implements ITypeConverter<String> {
+        @Override
+        public String convert(String text) {
+            return NameFile.isName(text) ? text : address(text).revealText();
+        }
+    }
+
+    /** As {@link AddressOrName}, or a drop's address. */
     static final class Recipient implements ITypeConverter<String> {
         @Override
         public String convert(String text) {
             try {
                 return DropAddress.resembles(text) && !SiteInvitation.isMeant(text)
                         ? DropAddress.parse(text).revealText()
-                        : address(text).revealText();
+                        : new AddressOrName().convert(text);
             } catch (Malformed e) {
                 throw new TypeConversionException(
                         "that is not a drop's address: " + e.getMessage() + ". Copy all of it again, in quotes.");

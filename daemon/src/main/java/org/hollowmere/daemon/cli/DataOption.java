@@ -4,8 +4,10 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.hollowmere.daemon.config.NameFile;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.system.OperatingSystem;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.ArgSpec;
@@ -36,6 +38,11 @@ final class DataOption {
 
     DataDirectory directory() {
         return new DataDirectory(data);
+    }
+
+    /** The address that a short name stands for. Other text is returned as it is. */
+    String resolve(String nameOrAddress) throws Problem {
+        return NameFile.isName(nameOrAddress) ? NameFile.in(directory()).addressOf(nameOrAddress) : nameOrAddress;
     }
 
     /** For a user who has none, the JVM names "?", and data would then go wherever the command was run. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.daemon.config.Decoding;
 import org.hollowmere.daemon.config.Version;
 import org.hollowmere.node.system.OperatingSystem;
 import org.hollowmere.text.BadSettings;

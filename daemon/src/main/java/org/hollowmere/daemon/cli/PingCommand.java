@@ -3,7 +3,6 @@ package org.hollowmere.daemon.cli;
 import java.io.IOException;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Fields;
-import org.hollowmere.core.crypto.Address;
 import org.hollowmere.text.Problem;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,8 +17,11 @@ import picocli.CommandLine.Parameters;
         })
 @SuppressWarnings("NullAway.Init") // picocli fills the fields.
 final class PingCommand extends ClientCommand {
-    @Parameters(paramLabel = "ADDRESS", description = "The .hollow address.")
-    private Address address;
+    @Parameters(
+            paramLabel = "ADDRESS",
+            converter = Converters.AddressOrName.class,
+            description = "The .hollow address, or its name in the data directory's file `names`.")
+    private String address;
 
     @Option(
             names = {"-c", "--count"},
@@ -33,7 +35,7 @@ final class PingCommand extends ClientCommand {
 
     @Override
     void talkTo(Client router) throws IOException, Problem {
-        String to = invitation.inPlaceOf(address.revealText());
+        String to = invitation.inPlaceOf(data.resolve(address));
         for (int i = 0; i < count; i++) {
             Fields answer = Client.await(router.request("ping", "address", to));
             output.show(answer.all(), "Answered in " + answer.number("wait_ms") + " ms.");

@@ -36,7 +36,8 @@ final class SendCommand extends ClientCommand {
             index = "0",
             paramLabel = "ADDRESS",
             converter = Converters.Recipient.class,
-            description = "The .hollow address, or a drop's, which takes mail while its owner is away.")
+            description =
+                    "The .hollow address, or a drop's, which takes mail while its owner is away. Or its name in the data directory's file `names`.")
     private String to;
 
     @Parameters(
@@ -70,7 +71,7 @@ final class SendCommand extends ClientCommand {
         // Read one byte over the limit, so that a long input is refused and not silently truncated.
         byte[] message =
                 text != null ? text.getBytes(StandardCharsets.UTF_8) : System.in.readNBytes(Message.MAX_DATA + 1);
-        to = invitation.inPlaceOf(to);
+        to = invitation.inPlaceOf(data.resolve(to));
         output.progress("Building tunnels...");
         if (from == null) router.openThrowaway();
         else Client.await(router.request("open", "name", from, "publish", false));

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import org.hollowmere.chat.Screen;
+import org.hollowmere.daemon.config.Decoding;
 import org.hollowmere.text.Problem;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;

@@ -15,6 +15,7 @@ import org.hollowmere.daemon.bytes.HostName;
 import org.hollowmere.daemon.bytes.LocalSocket;
 import org.hollowmere.daemon.bytes.Ports;
 import org.hollowmere.daemon.bytes.Splice;
+import org.hollowmere.daemon.config.NameFile;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.node.Reactor;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +40,17 @@ final class SocksHandshake implements LocalSocket.Handler {
 
     private final LocalSocket socket;
     private final ClientDestinations clientDestinations;
+    private final ShortNames names;
     private final Reactor reactor;
     private Step step = Step.GREETING;
+    private boolean closed;
     private byte[] login = {};
     private @Nullable SiteInvitation invitation;
 
-    SocksHandshake(LocalSocket socket, ClientDestinations clientDestinations, Reactor reactor) {
+    SocksHandshake(LocalSocket socket, ClientDestinations clientDestinations, ShortNames names, Reactor reactor) {
         this.socket = socket;
         this.clientDestinations = clientDestinations;
+        this.names = names;
         this.reactor = reactor;
     }
 
@@ -74,6 +78,7 @@ final class SocksHandshake implements LocalSocket.Handler {
 
     @Override
     public void onClosed() {
+        closed = true;
         step = Step.DONE;
     }
 
@@ -133,8 +138,23 @@ final class SocksHandshake implements LocalSocket.Handler {
             socket.skip(input.length - in.remaining());
             step = Step.DONE;
             socket.watchInput(false);
-            visit(name, port);
+            if (NameFile.isName(name) && mayUseShortNames()) visitByShortName(name, port);
+            else visit(name, port);
         }
+    }
+
+    /**
+     * A page that could try short names would learn which its visitor has. Browsers do not log in, except under {@code
+     * browse} with an invitation.
+     */
+    private boolean mayUseShortNames() {
+        return login.length > 0 && invitation == null;
+    }
+
+    private void visitByShortName(String name, int port) {
+        names.find(name, address -> {
+            if (!closed) visit(address.orElse(name), port);
+        });
     }
 
     private void visit(String text, int port) {

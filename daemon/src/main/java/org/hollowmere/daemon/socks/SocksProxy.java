@@ -8,12 +8,13 @@ import org.hollowmere.daemon.bytes.LocalPorts;
 public final class SocksProxy {
     private SocksProxy() {}
 
-    public static void start(int port, LocalPorts ports, ByteDestinations byteDestinations) throws IOException {
+    public static void start(int port, LocalPorts ports, ByteDestinations byteDestinations, ShortNames names)
+            throws IOException {
         var clientDestinations = new ClientDestinations(byteDestinations, ports.reactor());
         ports.listen(
                 port,
                 SocksHandshake.refusal(),
-                socket -> socket.handOver(new SocksHandshake(socket, clientDestinations, ports.reactor())));
+                socket -> socket.handOver(new SocksHandshake(socket, clientDestinations, names, ports.reactor())));
         clientDestinations.keepSpare();
     }
 }

@@ -18,6 +18,7 @@ class BrowseIT {
         assertThat(visit(work, "browse"))
                 .contains(
                         "candidates=0&zone=UTC&languages=en-US",
+                        "subtle=true&cookie=kept=1",
                         "profile is left: False",
                         "crash dumps go to the home: False")
                 .doesNotContain("leak:");

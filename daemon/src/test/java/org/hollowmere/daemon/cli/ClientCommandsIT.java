@@ -9,6 +9,7 @@ import java.net.StandardProtocolFamily;
 import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -46,6 +47,24 @@ class ClientCommandsIT {
         data = directory;
         router = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
         SocketPath.use(data.resolve("api.sock"), router::bind);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"send", "ping", "lookup"})
+    void aShortNameStandsForItsAddress(String command) throws Exception {
+        Files.writeString(data.resolve("names"), "paper " + ADDRESS + "\n");
+        try (Run _ = command.equals("send")
+                        ? Run.start(command, "paper", "hello", "--data", data)
+                        : Run.start(command, "paper", "--data", data);
+                SocketChannel connection = router.accept()) {
+            var requests = new BufferedReader(Channels.newReader(connection, UTF_8));
+            if (command.equals("send")) {
+                requests.readLine();
+                say(connection, OPENED);
+            }
+
+            assertThat(requests.readLine()).contains(command, ADDRESS).doesNotContain("paper");
+        }
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -37,7 +38,7 @@ class SitesTest {
     private final int socks = FreePorts.next();
 
     SitesTest() throws IOException {
-        SocksProxy.start(socks, bench.ports, bench.byteDestinations);
+        SocksProxy.start(socks, bench.ports, bench.byteDestinations, (_, address) -> address.accept(Optional.empty()));
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
@@ -37,7 +38,11 @@ class SocksProxyTest {
     private final int port = FreePorts.next();
 
     SocksProxyTest() throws IOException, Refused {
-        SocksProxy.start(port, bench.ports, bench.byteDestinations);
+        SocksProxy.start(
+                port,
+                bench.ports,
+                bench.byteDestinations,
+                (name, address) -> address.accept(Optional.of(site).filter(_ -> name.equals("paper"))));
         bench.reactor.runFor(FakeRouter.BUILD_MILLIS + 1);
     }
 
@@ -76,6 +81,34 @@ class SocksProxyTest {
                 .isEqualTo("\5\2\1\0");
         assertThat(bench.connect(port).write(login + forged.revealText()).read(4))
                 .isEqualTo("\5\2\1\1");
+    }
+
+    @Test
+    void aShortNameReachesItsSiteAsTheSameVisitor() throws IOException {
+        assertThat(sourceOf(logIn("alice"), "paper")).isEqualTo(sourceOf(logIn("alice"), site));
+        assertThat(code(logIn("alice").write(request("other")))).isEqualTo(SocksReply.NOT_ALLOWED);
+    }
+
+    @Test
+    void aBrowserCannotTellWhichShortNamesAreKnown() throws IOException {
+        assertThat(code(greet().write(request("paper")))).isEqualTo(SocksReply.NOT_ALLOWED);
+        assertThat(code(greet().write(request("other")))).isEqualTo(SocksReply.NOT_ALLOWED);
+    }
+
+    @Test
+    void aPrivateSiteCannotTellWhatItsReaderCallsIt() throws IOException {
+        Seed keys = bench.byteDestinations.newKeys();
+        var invitation = SiteInvitation.sign(new SodiumCrypto(), keys, keys, keys);
+        int proxy = FreePorts.next();
+        SocksProxy.start(
+                proxy,
+                bench.ports,
+                bench.byteDestinations,
+                (_, address) -> address.accept(Optional.of(invitation.site().revealText())));
+        TcpApp client = bench.connect(proxy).write("\5\1\2" + "\1\2me\377" + invitation.revealText());
+
+        assertThat(client.read(4)).isEqualTo("\5\2\1\0");
+        assertThat(code(client.write(request("paper")))).isEqualTo(SocksReply.NOT_ALLOWED);
     }
 
     @Test

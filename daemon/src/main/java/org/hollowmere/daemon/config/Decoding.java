@@ -1,4 +1,4 @@
-package org.hollowmere.daemon.cli;
+package org.hollowmere.daemon.config;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -6,13 +6,13 @@ import java.nio.charset.StandardCharsets;
 import org.hollowmere.text.Problem;
 
 /** Refuses input that has lost characters on its way in, so that nothing is sent or encrypted in a ruined form. */
-final class Decoding {
+public final class Decoding {
     private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
     private Decoding() {}
 
     /** For text that the JVM has decoded by the locale. It marks the bytes that it could not read, and goes on. */
-    static String checked(String text, String what) throws Problem {
+    public static String checked(String text, String what) throws Problem {
         if (text.indexOf(REPLACEMENT_CHARACTER) < 0) return text;
         throw new Problem(
                 what + " has characters that could not be read, so nothing was done.",
@@ -20,7 +20,7 @@ final class Decoding {
     }
 
     /** Without a byte-order mark. */
-    static String utf8(byte[] bytes, String what) throws Problem {
+    public static String utf8(byte[] bytes, String what) throws Problem {
         try {
             return StandardCharsets.UTF_8
                     .newDecoder()
