@@ -13,3 +13,25 @@ At `fe39cb7e`, before any work on CPU, so that a failure is found while there is
 
 **The prediction.** Measured from outside, the median machine is 65 to 75% busy when calm, and the busiest over 80%, so the 55% that the full run needs is missed. The power loss fills the machines for a minute. No message between live ends fails, the worst ten seconds have a p99 of 5 to 12 s, and
 restarts take up to 25 s. The partition cuts off 15% at once, and costs more: a p99 of 10 to 20 s, and perhaps a few failures. The network is calm again within a minute of each.
+
+**It failed,** for 53 core-hours. The seed was 7401, with a ramp of 160 s, 50 s of warm-up and 320 s of traffic. Three machines with 541 routers lost power at 65, 83 and 101 s, and each was started again 30 s later. Asia was cut off from 195 to 255 s.
+Machines' speeds differed by a factor of 1.6, and their shares of routers allowed for most of that.
+
+| | |
+| --- | --- |
+| forming | Every machine was full for two minutes. A quarter still were 40 s into the traffic, with half of their addresses not ready. So the network was never calm |
+| the other machines, under traffic | 70 to 90% busy from inside. The cluster's own forwarding was 19 of those points |
+| failed, of 872,000 unexcused | **65,344**: mostly before the network had formed, and after the partition |
+| the loss of a tenth | The survivors stayed at 70 to 85%, and the share of failures went on falling. **Nothing collapsed** |
+| the machines that came back | Full for over two minutes. 1,400 of 2,009 restarts missed their 45 s |
+| the partition | Asia's machines were full for 50 s after it healed, so their messages failed after the excuse had ended |
+| promises | 74 late outcomes or replies, and 153 violations of promise 5. Those that were read were from before the network had formed, or of routers that had not joined |
+
+**The prediction was wrong** because it thought of tunnels, and the cost was the table.
+
+- Of the stacks of busy floodfills, 55% were checking router infos, and so were half of those of other routers that were joining. By their CPU times, each floodfill checked the whole table about seven times.
+  [The cure for that](forty-thousand-real.md#the-first-try-did-not-form) had been in the run of 40,000, and was [left out of the tree](../decisions/sorting-a-refused-change.md) afterwards. It is back, and remembers for five minutes, where it had for 15 s: a starved router took minutes to join.
+- Each floodfill pings every floodfill that comes or goes. So one that returns answers 2,000 handshakes, and after a partition each makes as many too. That is about 4 s of CPU, which is nothing on a machine of its own, and fills a machine that has 75 floodfills. The full run has 9 on each.
+  Pinging only a sample would let a liar put invented floodfills into honest ones' tables, so it was not built.
+- A check of a router info took nearly three times as long for its key's subgroup as for its signature. The simulator charges about the same for each.
+- On machines that were 75% busy, routers rested half of the time, and a floodfill resent 6 packets a second and probed with 10.
