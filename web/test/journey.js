@@ -28,10 +28,10 @@ before(async () => {
   writeFileSync(file("broken.jpg"), readFileSync(file("photo.jpg")).subarray(0, 100));
   writeFileSync(file("notes.txt"), "Some notes.\n".repeat(20_000));
   writeFileSync(file("code.gif"), encodeQR(invitation, "gif", { scale: 5 }));
-  browser = await launch(browserName, { downloads: file("downloads") });
+  browser = await launch(browserName, { downloads: file("downloads"), chromiumOptions: [`--log-net-log=${file("net.json")}`] });
 });
 
-after(() => browser?.close());
+after(() => browser?.connected && browser.close());
 
 // Returns what the page says of it.
 async function attach(tab, name) {
@@ -120,6 +120,13 @@ test("the menu turns the page to Persian, from right to left", async () => {
   assert.match(await tab.text("footer"), /مدل زبانی/);
   await tab.assertFitsTheScreen();
   await tab.close();
+});
+
+test("Chromium has told Google of no form", { skip: browserName !== "chromium" }, async () => {
+  await browser.close();
+  const requests = readFileSync(file("net.json"), "latin1");
+  assert.ok(requests.includes(site.url), "its log is empty");
+  assert.ok(!requests.includes("content-autofill"));
 });
 
 test("a browser without WebAssembly gets a sentence", async () => {

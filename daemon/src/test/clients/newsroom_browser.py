@@ -126,12 +126,16 @@ class Page:
 
 @contextlib.contextmanager
 def browser():
+    net_log = work / f"net-{time.monotonic_ns()}.json"
     options = webdriver.ChromeOptions()
+    options.add_argument(f"--log-net-log={net_log}")
     for option in "--headless=new", "--no-sandbox", "--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1":
         options.add_argument(option)
     options.add_experimental_option("prefs", {"download.default_directory": str(saved)})
     with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
         yield driver
+    requests = net_log.read_text(errors="replace")
+    assert "http://127.0.0.1" in requests and "content-autofill" not in requests, "Chromium told Google of a form"
 
 
 @contextlib.contextmanager

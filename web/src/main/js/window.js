@@ -25,8 +25,9 @@ function show(html) {
   const make = (tag, properties) => Object.assign(page.createElement(tag), properties);
   const scripts = [...page.querySelectorAll("script")].map((script) => script.getAttribute("src"));
   page.querySelectorAll("script, link, noscript").forEach((element) => element.remove());
-  // A frame would take the address of the page's server as the base of its links.
-  page.head.append(make("base", { href: "about:blank" }), make("style", { textContent: style }));
+  // A frame would take the address of the page's server as the base of its links. And Chromium tells Google of each
+  // form that it shows, unless its action has /search/ in its path, and so has that of the form around its frame.
+  page.head.append(make("base", { href: "about:/search/" }), make("style", { textContent: style }));
   page.body.append(make("script", { textContent: frameSource }));
 
   const next = document.createElement("iframe");
@@ -37,7 +38,7 @@ function show(html) {
   next.onload = () => next.contentWindow.focus();
   document.documentElement.lang = page.documentElement.lang;
   document.querySelector("iframe")?.remove();
-  frame = document.body.appendChild(next);
+  frame = document.querySelector("form").appendChild(next);
   showNotice();
   // Only the page after Quit has no script.
   if (scripts.length === 0) setTimeout(server.stop, FAREWELL_MILLIS);

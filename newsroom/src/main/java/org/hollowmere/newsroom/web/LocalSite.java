@@ -73,7 +73,10 @@ public final class LocalSite implements AutoCloseable {
     private final HttpServer server;
     private final Pages pages;
     private final Site site;
-    private final String prefix = "/" + Site.newSecret() + "/";
+
+    /** Chromium tells Google of each form that it shows, unless the form's action has {@code /search/} in its path. */
+    private final String prefix = "/search/" + Site.newSecret() + "/";
+
     private final CountDownLatch quit = new CountDownLatch(1);
 
     /** Port 0 is any that is free. */
