@@ -70,7 +70,8 @@ public final class MetadataCleaner implements Screener {
         byte[] bytes = version.readNext(content);
         Format format = Format.of(bytes);
         if (clean ? format.verdictAsItIs().isPresent() : !format.isContainer()) {
-            while (bytes.length > 0) bytes = version.readNext(content);
+            for (byte[] later = bytes; later.length > 0; later = version.readNext(content))
+                format = format.inViewOf(bytes, later);
             return new Screening(
                     Report.of(format.verdictAsItIs().orElse(Verdict.UNKNOWN_KIND), format), version, List.of());
         }

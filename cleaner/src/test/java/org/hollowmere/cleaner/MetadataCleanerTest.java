@@ -1,6 +1,8 @@
 package org.hollowmere.cleaner;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.cleaner.Samples.bytesOf;
@@ -80,6 +82,20 @@ class MetadataCleanerTest {
             assertThat(members(members(bytesOf(screening)).getOrDefault("file-1.xlsx", new byte[0])))
                     .containsKeys("xl/workbook.xml", "xl/_rels/workbook.xml.rels");
         }
+    }
+
+    @Test
+    void aFileThatOnlyBeginsAsTextIsNotPassedAsText() throws IOException {
+        String log = "A line of a log.\n".repeat(5_000);
+        String withPicture = log + "\u00ff\u00d8\u00ff\u00e1\0\u0010Exif\0\0";
+
+        assertThat(screen(log.getBytes(UTF_8)).verdict()).isEqualTo(NOTHING_FOUND);
+        assertThat(screen(log.getBytes(UTF_16)).verdict()).isEqualTo(NOTHING_FOUND);
+        assertThat(screen(("\ufeff" + log).getBytes(UTF_16LE)).verdict()).isEqualTo(NOTHING_FOUND);
+        assertThat(screen(withPicture.getBytes(ISO_8859_1)).verdict()).isEqualTo(UNKNOWN_KIND);
+        assertThat(screen(zip("log", withPicture)).verdict())
+                .isEqualTo(screen(zip("log", "\0\0")).verdict())
+                .isNotEqualTo(screen(zip("log", log)).verdict());
     }
 
     @Test

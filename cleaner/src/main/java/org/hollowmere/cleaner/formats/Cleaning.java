@@ -105,9 +105,9 @@ final class Cleaning {
             case OTHER_DOCUMENT -> throw new HeldBack(Verdict.OTHER_DOCUMENT);
             case OTHER_ARCHIVE -> throw new HeldBack(Verdict.OTHER_ARCHIVE);
             case FINDER_NOTES -> throw new HeldBack(Verdict.NOT_CLEANED);
-            case TEXT -> Copy.of(ending, file.bytes());
-            case UNKNOWN -> {
-                ask(Hidden.UNKNOWN_MEMBERS, "");
+            case TEXT, UNKNOWN -> {
+                if (file.format.inViewOf(file.start, file.bytes()).family() == Format.Family.UNKNOWN)
+                    ask(Hidden.UNKNOWN_MEMBERS, "");
                 yield Copy.of(ending, file.bytes());
             }
         };

@@ -12,6 +12,8 @@ public record Format(Family family, String ending) {
     /** The headers of an e-mail can be this long. */
     public static final int PREFIX_LENGTH = 64 << 10;
 
+    static final Format BINARY = new Format(Family.UNKNOWN, "bin");
+
     public enum Family {
         PICTURE,
         HEIF,
@@ -107,6 +109,11 @@ public record Format(Family family, String ending) {
                 .map(Signature::format)
                 .findFirst()
                 .orElseGet(() -> TextFormats.of(start));
+    }
+
+    /** The kind in view of a later part of the file. What only begins as text, such as a log, may hold a picture. */
+    public Format inViewOf(byte[] start, byte[] later) {
+        return family == Family.TEXT && !TextFormats.continues(start, later) ? BINARY : this;
     }
 
     /** What is known of a file of this kind without reading more. Nothing, if it needs a cleaner. */

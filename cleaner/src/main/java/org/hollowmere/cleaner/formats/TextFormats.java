@@ -1,8 +1,12 @@
 package org.hollowmere.cleaner.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -34,15 +38,24 @@ final class TextFormats {
         if (SVG.matcher(text).lookingAt()) return new Format(Family.SVG, "svg");
         if (HTML.matcher(text).lookingAt()) return new Format(Family.HTML, "html");
         if (OFFICE_XML.matcher(text).lookingAt()) return new Format(Family.OTHER_DOCUMENT, "xml");
-        if (NOT_TEXT.matcher(text).find()) return new Format(Family.UNKNOWN, "bin");
+        if (NOT_TEXT.matcher(text).find()) return Format.BINARY;
         return new Format(Family.TEXT, plainEnding(text));
     }
 
     /** Good enough to find a file's structure, which is in ASCII. No byte that is sent passes through this. */
     static String decode(byte[] start) {
         String text = new String(start, UTF_8);
-        boolean wide = start.length >= 2 && (start[0] ^ start[1]) == 1 && (start[0] | 1) == -1;
-        return wide ? new String(start, UTF_16) : text.substring(text.startsWith("\ufeff") ? 1 : 0);
+        return isWide(start) ? new String(start, UTF_16) : text.substring(text.startsWith("\ufeff") ? 1 : 0);
+    }
+
+    /** Whether a later part, from an even offset, is text of the same encoding. */
+    static boolean continues(byte[] start, byte[] later) {
+        Charset encoding = !isWide(start) ? ISO_8859_1 : start[0] == -1 ? UTF_16LE : UTF_16BE;
+        return !NOT_TEXT.matcher(new String(later, encoding)).find();
+    }
+
+    private static boolean isWide(byte[] start) {
+        return start.length >= 2 && (start[0] ^ start[1]) == 1 && (start[0] | 1) == -1;
     }
 
     private static String plainEnding(String text) {

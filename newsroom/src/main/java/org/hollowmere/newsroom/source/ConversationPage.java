@@ -239,10 +239,13 @@ final class ConversationPage {
     }
 
     private static Map<String, Object> describe(SourceThread.Reply reply) {
-        String heading =
-                Text.of("letter_heading", reply.from(), Text.day(reply.letter().day()));
         Map<String, Object> values = Json.object(
-                "heading", heading, "text", Text.printable(reply.letter().text()));
+                "from",
+                reply.from(),
+                "day",
+                Text.day(reply.letter().day()),
+                "text",
+                Text.printable(reply.letter().text()));
         values.putAll(Json.object("id", Encoding.hex(reply.id()), "gap", reply.afterGap()));
         values.putAll(Json.object(
                 "files",

@@ -65,12 +65,13 @@ public final class TabScreener implements Screener {
     @Override
     public Screening screen(long length, InputStream content) throws IOException {
         var version = new FileVersion(length);
-        byte[] bytes = version.readNext(content);
-        Format format = Format.of(bytes);
+        byte[] start = version.readNext(content);
+        Format format = Format.of(start);
         String ending = COPIED_AS.get(format.ending());
         var picture = new ByteArrayOutputStream();
         boolean keeps = ending != null && length <= MAX_PICTURE_BYTES;
-        for (; bytes.length > 0; bytes = version.readNext(content)) {
+        for (byte[] bytes = start; bytes.length > 0; bytes = version.readNext(content)) {
+            format = format.inViewOf(start, bytes);
             if (keeps) picture.write(bytes);
         }
         if (format.verdictAsItIs().isPresent())
