@@ -11,6 +11,7 @@ The web page did this unless it was a saved file. So did the pages of `tip` and 
 **Why no test saw it.** The browser makes the request, and not the page, so a driver's list of the page's requests lacks it.
 
 **The cure.** Chromium leaves out a form whose action has `/search/` in its path. The program's secret address now begins so. The web page gives its frames such a base, and puts them in such a form, since Chromium joins a frame's forms to the form around it.
+The new test then found one more: when the program has stopped, the unsent text was shown outside any form. Each test was seen to fail without its cure.
 
 | other options | |
 | --- | --- |

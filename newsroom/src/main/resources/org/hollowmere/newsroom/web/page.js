@@ -41,7 +41,9 @@ function end({ unasked }) {
   const main = document.createElement("main");
   main.appendChild(document.createElement("h1")).textContent = endedText;
   if (text?.value) {
-    const label = main.appendChild(document.createElement("label"));
+    const form = main.appendChild(document.createElement("form"));
+    form.action = "./"; // Chromium would tell Google of a field outside a form. See LocalSite.java.
+    const label = form.appendChild(document.createElement("label"));
     label.className = "choice";
     label.append(copyText, text);
     text.disabled = false;
