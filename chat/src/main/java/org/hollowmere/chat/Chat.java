@@ -166,7 +166,7 @@ public final class Chat {
             List<History.Message> page = file.history.unread(PAGE);
             if (page.isEmpty()) return;
             for (History.Message message : page)
-                screen.show(screen.layOut(transcript.describeNew(message)), transcript.event("message", message));
+                screen.show(screen.layOut(transcript.describeNew(message)), transcript.eventOfNew(message));
             file.database.transaction(() -> {
                 for (History.Message message : page) file.history.markRead(message);
             });

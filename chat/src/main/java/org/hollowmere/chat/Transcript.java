@@ -59,6 +59,13 @@ record Transcript(ChatFile file) {
     }
 
     /** For its first showing. */
+    Map<String, Object> eventOfNew(History.Message message) throws IOException {
+        Map<String, Object> event = event("message", message);
+        file.history.shownOutOfTurn(message).ifPresent(later -> event.put("written_before", later));
+        return event;
+    }
+
+    /** For its first showing. */
     String describeNew(History.Message message) throws IOException {
         return file.history
                         .shownOutOfTurn(message)

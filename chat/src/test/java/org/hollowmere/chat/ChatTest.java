@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import org.hollowmere.chat.FakeDrops.Fate;
@@ -199,6 +200,30 @@ class ChatTest extends ThreePeople {
 
         assertThat(ben.awaits(1)).isEqualTo("This was written before [1]:\n[2] ada: Come");
         assertThat(ben.types("/to ada", "/history")).isEqualTo("[2] ada: Come\n[1] ada: No, stay away");
+    }
+
+    @Test
+    void aProgramIsToldOfEachTextThatWasOvertaken() throws Exception {
+        ada.types("/to ben", "Come", "Now");
+        var delayed = List.copyOf(drops.waitingAt(ben.card()));
+        drops.waitingAt(ben.card()).clear();
+        ada.types("/to ben", "No, stay away");
+        ben.awaits(1);
+        drops.waitingAt(ben.card()).addAll(delayed);
+        var events = new ArrayList<Map<String, ?>>();
+        var program = new Person.FakeScreen(false) {
+            @Override
+            public void show(String text, Map<String, ?> event) {
+                events.add(event);
+            }
+        };
+        program.type(Person.FakeScreen.END);
+
+        ben.runs(new Chat.Errand(null, null, 2, false), program);
+
+        assertThat(events)
+                .map(it -> it.get("text") + " before " + it.get("written_before"))
+                .containsExactly("Come before 1", "Now before 1");
     }
 
     @Test
