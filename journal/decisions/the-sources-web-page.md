@@ -73,9 +73,10 @@ The gap between visits counts real time, and `CallWait` notices a stop by the da
 | libsodium's code as a character for each byte, not base64; no comments in the sentences' files | 982,271 |
 | with the network file's code, and the day's changes to `core` | 1,002,901 |
 | without TeaVM's tables of currencies | 983,005 |
+| without the floodfill, and what else only a listed router makes (`ListedOnlyPatch`), from about 990,000 | 970,185 |
 | TeaVM's `SIMPLE` optimisation, in place of `ADVANCED` (not kept) | 1,175,794 |
 
-Seven tenths of it is Java. The next cut would be the code of relays and floodfills, which a `Router` reaches though a tab never runs it.
+Seven tenths of it is Java. The next cut would be the code of relays, which a `Router` reaches though a tab never runs it.
 
 ## The network file
 
@@ -84,7 +85,7 @@ The page holds the whole file, and so pins its keepers. Its own hash can therefo
 ## What is left
 
 1. **No real phone, Safari, Tor Browser or screen reader has run it.** A tab still takes about 230 MiB at its peak, of which 64 are for [the phrase](a-phrase-that-a-phone-can-stretch.md).
-2. The page is within 2% of 1 MB with gzip, and a network file with 256 cards would take it over.
+2. The page is within 3% of 1 MB with gzip, and a network file with 256 cards would take it over.
 3. `sdk/web` has throwaway addresses and plain messages only: no lasting keys, drops or kinds of receipt. It takes a list of cards, and no network file.
 4. The page does not show what a picture's metadata said, or search text files for those names. That needs an EXIF reader that TeaVM can compile.
 5. No hash has been published, since there is no release or public network. A newsroom's tips page does not link to a web page.

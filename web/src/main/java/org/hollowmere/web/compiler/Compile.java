@@ -64,6 +64,8 @@ public final class Compile {
         tool.setTargetFileName(output.getName());
         tool.setOptimizationLevel(TeaVMOptimizationLevel.ADVANCED);
         tool.setObfuscated(System.getenv("READABLE") == null);
+        // The comparison with the JVM runs a whole network.
+        if (!mainClass.contains(".parity.")) tool.getTransformers().add(ListedOnlyPatch.class.getName());
         tool.setAssertionsRemoved(true);
         tool.setStrict(true); // Without it, no array bound, cast or null is checked, and the parsers rely on those.
         return tool;

@@ -1,0 +1,30 @@
+package org.hollowmere.web.compiler;
+
+import java.util.Set;
+import org.teavm.model.ClassHolder;
+import org.teavm.model.ClassHolderTransformer;
+import org.teavm.model.ClassHolderTransformerContext;
+import org.teavm.model.MethodHolder;
+import org.teavm.model.emit.ProgramEmitter;
+
+/**
+ * Leaves out the classes that only a listed router makes, and so all that only they use. A tab's router is never listed,
+ * but the compiler cannot tell.
+ */
+public final class ListedOnlyPatch implements ClassHolderTransformer {
+    private static final Set<String> LISTED_ONLY = Set.of(
+            "org.hollowmere.core.netdb.floodfill.Floodfill",
+            "org.hollowmere.core.netdb.membership.gossip.NetworkFileGossip",
+            "org.hollowmere.core.router.RelayAssembly");
+
+    @Override
+    public void transformClass(ClassHolder type, ClassHolderTransformerContext context) {
+        if (!LISTED_ONLY.contains(type.getName())) return;
+        for (MethodHolder method : type.getMethods()) {
+            if (method.getProgram() != null)
+                ProgramEmitter.create(method, context.getHierarchy())
+                        .construct(AssertionError.class)
+                        .raise();
+        }
+    }
+}
