@@ -61,8 +61,13 @@ final class Hosts {
 
     /** An address for this process alone, so that several benchmarks can share a machine. */
     static String ownLoopback() {
-        long pid = ProcessHandle.current().pid();
-        return "127.%d.%d.%d".formatted(64 + (pid >> 16), pid >> 8 & 255, pid & 255);
+        return loopbackOf(ProcessHandle.current().pid());
+    }
+
+    /** The JDK takes a loopback address that ends in 255 for a broadcast address, and refuses to bind it. */
+    static String loopbackOf(long pid) {
+        long subnet = pid / 255;
+        return "127.%d.%d.%d".formatted(64 + (subnet >> 8), subnet & 255, pid % 255);
     }
 
     /** The words of each line that is neither blank nor a comment. */
