@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.socks;
 
 import java.io.IOException;
+import java.util.Optional;
 import org.hollowmere.daemon.bytes.FakeDaemon;
 import org.hollowmere.fuzz.Input;
 import org.hollowmere.fuzz.Target;
@@ -17,8 +18,9 @@ public final class SocksTarget implements Target {
     @Override
     public void run(Input in) throws IOException {
         var clientDestinations = new ClientDestinations(desk.byteDestinations, desk);
+        ShortNames noNames = (_, address) -> address.accept(Optional.empty());
         try (desk) {
-            desk.converse(in, socket -> socket.handOver(new SocksHandshake(socket, clientDestinations, desk)));
+            desk.converse(in, socket -> socket.handOver(new SocksHandshake(socket, clientDestinations, noNames, desk)));
         }
     }
 }
