@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends and receives a non-blocking UDP socket's packets in batches, with {@code sendmmsg} and {@code recvmmsg}. This
- * also avoids the address object that the JDK allocates for each packet. For 64-bit Linux only: elsewhere this class
- * must not be loaded.
+ * also avoids the address object that the JDK allocates for each packet. Only where {@link Libc#AVAILABLE}.
  */
 final class Batches {
     /** After so many packets in large batches, the buffers for runs are worth their half a megabyte. */
@@ -28,6 +27,10 @@ final class Batches {
     private final Runnable onUnsent;
     private MmsghdrArray in;
     private int waiting;
+
+    /** How many of those are longer than a ping. It takes two to make a run. */
+    private int longWaiting;
+
     private long inLargeBatches;
     private int refusedRuns;
 
@@ -53,37 +56,42 @@ final class Batches {
         return descriptor;
     }
 
-    /** Where packets are received. It is free between calls of {@link #drain}. */
+    /** Where packets are received. It is free between batches. */
     MmsghdrArray receiveBuffers() {
         return in;
     }
 
     /** The packet leaves at the next {@link #flush}, or sooner. */
     void send(Endpoint to, byte[] packet, int length) {
-        if (!out.put(waiting, dialled.sourceOf(packet, length, to), to, packet, length)) onUnsent.run();
-        else if (++waiting == MmsghdrArray.COUNT) flush();
+        if (!out.put(waiting, dialled.sourceOf(packet, length, to), to, packet, length)) {
+            onUnsent.run();
+            return;
+        }
+        if (length > PacketSink.MAX_PING) longWaiting++;
+        if (++waiting == MmsghdrArray.COUNT) flush();
     }
 
     void flush() {
-        for (int next = 0, count = runs.group(waiting); next < count; ) {
-            int sent = Libc.send(descriptor, runs.pointer(next), count - next);
-            if (sent <= 0) sendSingly(next); // If the kernel refused the first, retry it packet by packet and go on.
-            else if (refusedRuns > 0 && hasLongRun(next, sent)) refusedRuns = 0;
-            next += Math.max(1, sent);
-        }
+        if (longWaiting > 1) sendRuns();
+        else sendEach();
         waiting = 0;
+        longWaiting = 0;
     }
 
     /** Delivers one batch of received packets, using {@code packet} as the buffer, and returns their number. */
     int drain(PacketSink router, byte[] packet) {
-        int packets = in.drain(descriptor, router, packet, dialled);
+        for (int length; (length = take(descriptor, packet)) >= 0; ) router.send(in.lastSender(), packet, length);
+        int packets = in.endBatch();
         if (packets >= LARGE_BATCH) inLargeBatches += packets;
         return packets;
     }
 
-    /** As {@link #drain}, for another socket on the same port. */
-    int drainOther(int other, PacketSink router, byte[] packet) {
-        return in.drain(other, router, packet, dialled);
+    /** As {@link MmsghdrArray#take}, for any socket on this port. */
+    int take(int socket, byte[] packet) {
+        int length = in.take(socket, packet);
+        Endpoint own = in.lastDialled();
+        if (own != null && length >= 0) dialled.onReceived(packet, length, own);
+        return length;
     }
 
     boolean hasGivenUpSegmenting() {
@@ -97,6 +105,23 @@ final class Batches {
     void receiveRuns() {
         in = MmsghdrArray.forReceiving(ipv4, true);
         Libc.enableUdpOption(descriptor, MmsghdrArray.UDP_GRO);
+    }
+
+    private void sendEach() {
+        for (int next = 0; next < waiting; ) {
+            int sent = Libc.send(descriptor, out.pointer(next), waiting - next);
+            if (sent <= 0) onUnsent.run();
+            next += Math.max(1, sent);
+        }
+    }
+
+    private void sendRuns() {
+        for (int next = 0, count = runs.group(waiting); next < count; ) {
+            int sent = Libc.send(descriptor, runs.pointer(next), count - next);
+            if (sent <= 0) sendSingly(next); // If the kernel refused the first, retry it packet by packet and go on.
+            else if (refusedRuns > 0 && hasLongRun(next, sent)) refusedRuns = 0;
+            next += Math.max(1, sent);
+        }
     }
 
     /** Some network cards and low-MTU paths refuse segmentation offload, but accept the packets one by one. */

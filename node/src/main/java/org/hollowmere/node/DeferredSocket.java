@@ -12,8 +12,6 @@ import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.DatagramChannel;
 import org.hollowmere.core.link.Deferrable;
-import org.hollowmere.core.link.PacketSink;
-import org.hollowmere.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +32,6 @@ final class DeferredSocket implements Closeable {
     private final DatagramChannel channel;
     private final int descriptor;
     private final Batches batches;
-    private final PacketSink withAge = this::deliver;
-    private Transport.DeferredSink sink = (_, _, _, _) -> {};
-    private long drainedAt;
 
     private DeferredSocket(DatagramChannel channel, int descriptor, Batches batches) {
         this.channel = channel;
@@ -73,20 +68,19 @@ final class DeferredSocket implements Closeable {
 
     /** Delivers one batch of received packets, using {@code packet} as the buffer, and returns their number. */
     int drain(Transport.DeferredSink router, byte[] packet) {
-        sink = router;
-        drainedAt = System.currentTimeMillis();
-        return batches.drainOther(descriptor, withAge, packet);
+        MmsghdrArray in = batches.receiveBuffers();
+        long drainedAt = System.currentTimeMillis();
+        for (int length; (length = batches.take(descriptor, packet)) >= 0; ) {
+            // The kernel steers a run of segments by its first, so other packets can come here too.
+            long ageMillis = Deferrable.is(packet, length) ? drainedAt - in.timestampMillis() : 0;
+            router.receive(in.lastSender(), packet, length, ageMillis);
+        }
+        return in.endBatch();
     }
 
     /** The kernel asks either socket of the port whether to join a sender's packets, so both must agree. */
     void receiveRuns() {
         Libc.enableUdpOption(descriptor, MmsghdrArray.UDP_GRO);
-    }
-
-    /** The kernel steers a run of segments by its first, so other packets can come here too. */
-    private void deliver(Endpoint from, byte[] packet, int length) {
-        long ageMillis = drainedAt - batches.receiveBuffers().timestampMillis();
-        sink.receive(from, packet, length, Deferrable.is(packet, length) ? ageMillis : 0);
     }
 
     @Override

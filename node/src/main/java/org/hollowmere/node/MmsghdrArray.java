@@ -1,9 +1,5 @@
 package org.hollowmere.node;
 
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +19,12 @@ final class MmsghdrArray {
 
     private static final int RUNS = 8;
     private static final int MAX_RUN_BYTES = 1 << 16;
-    private static final int REMEMBERED_SENDERS = 1 << 14;
-    private static final short AF_INET = 2;
-    private static final short AF_INET6 = 10;
+
+    /** Few turns of a quiet router have more packets than this, either way. */
+    private static final int FEW = 6;
+
+    private static final int AF_INET = 2;
+    private static final int AF_INET6 = 10;
 
     // Offsets within an {@code mmsghdr}.
     static final int NAME_LENGTH = 8;
@@ -35,6 +34,10 @@ final class MmsghdrArray {
     static final int CONTROL_LENGTH = 40;
     private static final int RECEIVED = 56;
     static final int HEADER_SIZE = 64;
+
+    // Offsets within a {@code cmsghdr}, which starts with its length.
+    static final int LEVEL_AND_TYPE = 8;
+    static final int DATA = 16;
 
     // Offsets within a slot, which starts with the iovec.
     private static final int LENGTH = 8;
@@ -48,20 +51,28 @@ final class MmsghdrArray {
 
     private final int count;
     private final int slotSize;
-    private final ByteBuffer memory;
-    private final ByteBuffer network;
-    private final long base;
-    private final boolean ipv4;
-    private final long[] highs = new long[COUNT];
-    private final long[] lows = new long[COUNT];
-    private final int[] ports = new int[COUNT];
-    private final @Nullable Endpoint[] sources = new Endpoint[COUNT];
-    private final PacketInfo packetInfo;
-    /** Caches senders' addresses, to avoid an allocation for each packet. A collision replaces the older entry. */
-    private final @Nullable Endpoint[] senders = new Endpoint[REMEMBERED_SENDERS];
 
+    /** The slots, last first, and then the headers. So the first of both are on one page. */
+    private final NativeMemory memory;
+
+    private final boolean ipv4;
+    private final PacketInfo packetInfo;
+
+    /** Of the packets to be sent: each recipient's address and port, in three words. */
+    private final long[] recipients = new long[3 * COUNT];
+
+    private final @Nullable Endpoint[] sources = new Endpoint[COUNT];
+
+    // The messages that were received, and the one whose packets are being taken.
+    private int filled;
+    private int taken;
+    private int packetAt;
+    private int bytesLeft;
+    private int segment;
+    private int packetsTaken;
     private long timestampMillis;
-    private Endpoint lastDialled = new Endpoint(0, 0, 0);
+    private Endpoint lastSender = new Endpoint(0, 0, 0);
+    private @Nullable Endpoint lastDialled;
 
     MmsghdrArray(boolean ipv4) {
         this(ipv4, COUNT, MAX_PACKET);
@@ -72,62 +83,95 @@ final class MmsghdrArray {
         this.count = count;
         packetInfo = ipv4 ? PacketInfo.IPV4 : PacketInfo.IPV6;
         slotSize = PACKET + messageSize;
-        memory = ByteBuffer.allocateDirect(slot(count)).order(ByteOrder.nativeOrder());
-        network = memory.duplicate().order(ByteOrder.BIG_ENDIAN);
-        base = MemorySegment.ofBuffer(memory).address();
+        memory = new NativeMemory(header(count));
         for (int i = 0; i < count; i++) {
-            memory.putLong(i * HEADER_SIZE, addressPointer(i)).putInt(i * HEADER_SIZE + NAME_LENGTH, ADDRESS_SIZE);
-            memory.putLong(i * HEADER_SIZE + IOV, base + slot(i)).putLong(i * HEADER_SIZE + IOV_COUNT, 1);
-            memory.putLong(i * HEADER_SIZE + CONTROL, base + slot(i) + CONTROLS);
-            memory.putLong(slot(i), base + slot(i) + PACKET).putLong(slot(i) + LENGTH, messageSize);
+            memory.put(header(i), addressPointer(i));
+            memory.put(header(i) + NAME_LENGTH, ADDRESS_SIZE);
+            memory.put(header(i) + IOV, memory.pointer(slot(i)));
+            memory.put(header(i) + IOV_COUNT, 1);
+            memory.put(header(i) + CONTROL, memory.pointer(slot(i) + CONTROLS));
+            memory.put(header(i) + CONTROL_LENGTH, CONTROLS_SIZE);
+            memory.put(slot(i), packetPointer(i));
+            memory.put(slot(i) + LENGTH, messageSize);
         }
     }
 
     /** One to receive into: single packets, or a few runs that the kernel has joined. */
     static MmsghdrArray forReceiving(boolean ipv4, boolean runs) {
-        var array = runs ? new MmsghdrArray(ipv4, RUNS, MAX_RUN_BYTES) : new MmsghdrArray(ipv4);
-        for (int i = 0; i < array.count; i++) array.resetControl(i);
-        return array;
+        return runs ? new MmsghdrArray(ipv4, RUNS, MAX_RUN_BYTES) : new MmsghdrArray(ipv4);
     }
 
     int count() {
         return count;
     }
 
-    /** Delivers about {@link #COUNT} of a socket's waiting packets at most, through the buffer {@code packet}, and returns their number. */
-    int drain(int descriptor, PacketSink to, byte[] packet, DialledAddresses dialled) {
-        int packets = 0;
-        for (int filled = count; filled == count && packets < COUNT; ) {
-            filled = Libc.receive(descriptor, this);
-            for (int i = 0; i < filled; i++) packets += deliver(i, to, packet, dialled);
+    /**
+     * Copies the socket's next packet to {@code packet}, and returns its length. It returns -1 once no more were waiting, or
+     * about {@link #COUNT} have been taken. The caller must go on until then, and then call {@link #endBatch}.
+     */
+    int take(int descriptor, byte[] packet) {
+        if (bytesLeft <= 0) {
+            if (taken == filled) {
+                if (filled > 0 && (filled < count || packetsTaken >= COUNT)) return -1;
+                int received = Libc.receive(descriptor, pointer(0), count);
+                if (received <= 0) return -1;
+                filled = received;
+                taken = 0;
+            }
+            open(taken++);
         }
+        int length = Math.min(Math.min(segment, bytesLeft), MAX_PACKET);
+        memory.read(packetAt, packet, length, packetsTaken++ >= FEW);
+        packetAt += segment;
+        bytesLeft -= segment;
+        return length;
+    }
+
+    /** Returns how many packets were taken. */
+    int endBatch() {
+        int packets = packetsTaken;
+        filled = 0;
+        taken = 0;
+        packetsTaken = 0;
         return packets;
     }
 
-    /** When the packet that is being delivered arrived, in Unix milliseconds, if its socket has {@code SO_TIMESTAMP}. */
+    /** Of the packet that was taken last. */
+    Endpoint lastSender() {
+        return lastSender;
+    }
+
+    /** The address at which it arrived, if its socket listens on all. */
+    @Nullable
+    Endpoint lastDialled() {
+        return lastDialled;
+    }
+
+    /** When it arrived, in Unix milliseconds, if its socket has {@code SO_TIMESTAMP}. */
     long timestampMillis() {
         return timestampMillis;
     }
 
     long pointer(int index) {
-        return base + (long) index * HEADER_SIZE;
+        return memory.pointer(header(index));
     }
 
     long addressPointer(int index) {
-        return base + slot(index) + NAME;
+        return memory.pointer(slot(index) + NAME);
     }
 
     long packetPointer(int index) {
-        return base + slot(index) + PACKET;
+        return memory.pointer(slot(index) + PACKET);
     }
 
     /** Of a packet that was {@link #put}. */
     int length(int index) {
-        return (int) memory.getLong(slot(index) + LENGTH);
+        return (int) memory.get(slot(index) + LENGTH);
     }
 
     boolean haveOneRecipient(int index, int other) {
-        return ports[index] == ports[other] && lows[index] == lows[other] && highs[index] == highs[other];
+        for (int i = 0; i < 3; i++) if (recipients[3 * index + i] != recipients[3 * other + i]) return false;
+        return true;
     }
 
     /** Of a packet that was {@link #put}. Null if the kernel chooses. */
@@ -144,55 +188,31 @@ final class MmsghdrArray {
     boolean put(int index, @Nullable Endpoint source, Endpoint to, byte[] packet, int length) {
         if (ipv4 && !to.isIpv4()) return false;
         sources[index] = source;
-        memory.putLong(
-                index * HEADER_SIZE + CONTROL_LENGTH,
-                source == null ? 0 : packetInfo.write(memory, network, slot(index) + CONTROLS, source));
-        highs[index] = to.high();
-        lows[index] = to.low();
-        ports[index] = to.port();
-        int name = slot(index) + NAME;
-        memory.putShort(name, ipv4 ? AF_INET : AF_INET6);
-        network.putShort(name + 2, (short) to.port());
-        if (ipv4) network.putInt(name + 4, (int) to.low());
-        else network.putLong(name + 8, to.high()).putLong(name + 16, to.low());
-        memory.putLong(slot(index) + LENGTH, length).put(slot(index) + PACKET, packet, 0, length);
+        recipients[3 * index] = to.low();
+        recipients[3 * index + 1] = to.port();
+        recipients[3 * index + 2] = to.high();
+        int slot = slot(index);
+        memory.put(
+                header(index) + CONTROL_LENGTH, source == null ? 0 : packetInfo.write(memory, slot + CONTROLS, source));
+        // Both kinds of address start with the family, and the port in network order. IPv4's address follows at once.
+        long portAndAddress = (long) to.port() << Integer.SIZE | (ipv4 ? to.low() & 0xffffffffL : 0);
+        memory.put(slot + NAME, Long.reverseBytes(portAndAddress) | (ipv4 ? AF_INET : AF_INET6));
+        if (!ipv4) {
+            memory.put(slot + NAME + Long.BYTES, Long.reverseBytes(to.high()));
+            memory.put(slot + NAME + 2 * Long.BYTES, Long.reverseBytes(to.low()));
+        }
+        memory.put(slot + LENGTH, length);
+        memory.write(slot + PACKET, packet, length, index >= FEW);
         return true;
-    }
-
-    private int deliver(int index, PacketSink to, byte[] packet, DialledAddresses dialled) {
-        int left = memory.getInt(index * HEADER_SIZE + RECEIVED);
-        int segmentAt = controlData(index, UDP_GRO);
-        int segment = segmentAt < 0 ? left : memory.getInt(segmentAt);
-        int timeval = controlData(index, DeferredSocket.SO_TIMESTAMP);
-        if (timeval >= 0)
-            timestampMillis = memory.getLong(timeval) * 1000 + memory.getLong(timeval + Long.BYTES) / 1000;
-        int own = controlData(index, packetInfo.type());
-        if (own >= 0) lastDialled = packetInfo.read(network, own, lastDialled);
-        resetControl(index);
-        Endpoint from = sender(index);
-        int packets = 0;
-        do {
-            int length = Math.min(Math.min(segment, left), MAX_PACKET);
-            memory.get(slot(index) + PACKET + packets++ * segment, packet, 0, length);
-            if (own >= 0) dialled.onReceived(packet, length, lastDialled);
-            to.send(from, packet, length);
-            left -= segment;
-        } while (left > 0);
-        return packets;
     }
 
     Endpoint sender(int index) {
         int name = slot(index) + NAME;
-        int port = Short.toUnsignedInt(network.getShort(name + 2));
-        long high = ipv4 ? 0 : network.getLong(name + 8);
-        long low = ipv4 ? mapped(network.getInt(name + 4)) : network.getLong(name + 16);
-        long mixed = ((high * 31 + low) * 65_537 + port) * 0x9e3779b97f4a7c15L;
-        int place = (int) (mixed >>> 33) % REMEMBERED_SENDERS;
-        Endpoint known = senders[place];
-        if (known != null && known.high() == high && known.low() == low && known.port() == port) return known;
-        var sender = new Endpoint(high, low, port);
-        senders[place] = sender;
-        return sender;
+        long portAndAddress = Long.reverseBytes(memory.get(name));
+        int port = NativeMemory.second(portAndAddress) & 0xffff;
+        long high = ipv4 ? 0 : Long.reverseBytes(memory.get(name + Long.BYTES));
+        long low = ipv4 ? mapped((int) portAndAddress) : Long.reverseBytes(memory.get(name + 2 * Long.BYTES));
+        return new Endpoint(high, low, port);
     }
 
     /** The low half of an IPv4 address's IPv6-mapped form. */
@@ -200,22 +220,34 @@ final class MmsghdrArray {
         return 0xffffL << 32 | Integer.toUnsignedLong(address);
     }
 
-    /** Where the data of the control message of this type is, or -1. The types that we ask for differ. */
-    private int controlData(int index, int type) {
-        int at = slot(index) + CONTROLS;
-        long end = at + memory.getLong(index * HEADER_SIZE + CONTROL_LENGTH);
-        for (; at < end; at += Math.ceilDiv((int) memory.getLong(at), Long.BYTES) * Long.BYTES) {
-            if (memory.getInt(at + SegmentedMmsghdrArray.TYPE) == type) return at + SegmentedMmsghdrArray.DATA;
+    /** Reads a message's header and control messages. The types that we ask for differ, whatever their levels. */
+    private void open(int index) {
+        int slot = slot(index);
+        int header = header(index);
+        packetAt = slot + PACKET;
+        bytesLeft = (int) memory.get(header + RECEIVED);
+        segment = bytesLeft;
+        lastSender = sender(index);
+        Endpoint dialled = null;
+        int at = slot + CONTROLS;
+        long end = at + memory.get(header + CONTROL_LENGTH);
+        for (; at < end; at += ((int) memory.get(at) + Long.BYTES - 1) & -Long.BYTES) {
+            int type = NativeMemory.second(memory.get(at + LEVEL_AND_TYPE));
+            int data = at + DATA;
+            if (type == DeferredSocket.SO_TIMESTAMP)
+                timestampMillis = memory.get(data) * 1000 + (int) memory.get(data + Long.BYTES) / 1000;
+            else if (type == UDP_GRO) segment = (int) memory.get(data);
+            else if (type == packetInfo.type()) dialled = packetInfo.read(memory, data);
         }
-        return -1;
+        lastDialled = dialled;
+        memory.put(header + CONTROL_LENGTH, CONTROLS_SIZE); // The kernel has overwritten it with what it used.
     }
 
-    /** The kernel overwrites the room for control messages with what it has used. */
-    private void resetControl(int index) {
-        memory.putLong(index * HEADER_SIZE + CONTROL_LENGTH, CONTROLS_SIZE);
+    private int header(int index) {
+        return count * slotSize + index * HEADER_SIZE;
     }
 
     private int slot(int index) {
-        return count * HEADER_SIZE + index * slotSize;
+        return (count - 1 - index) * slotSize;
     }
 }

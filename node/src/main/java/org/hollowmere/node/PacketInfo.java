@@ -1,6 +1,5 @@
 package org.hollowmere.node;
 
-import java.nio.ByteBuffer;
 import org.hollowmere.core.wire.Endpoint;
 
 /**
@@ -13,8 +12,6 @@ enum PacketInfo {
 
     /** With its header and padding. */
     static final int MAX_SIZE = 40;
-
-    private static final int SPECIFIC_DESTINATION = 4;
 
     private final int level;
     private final int option;
@@ -36,24 +33,23 @@ enum PacketInfo {
         Libc.setOption(descriptor, level, option, Libc.intValue(1));
     }
 
-    /** The address in the message's data, with port 0. It is {@code likely} itself if that is equal. */
-    Endpoint read(ByteBuffer network, int data, Endpoint likely) {
-        long high = this == IPV4 ? 0 : network.getLong(data);
-        long low = this == IPV4
-                ? MmsghdrArray.mapped(network.getInt(data + SPECIFIC_DESTINATION))
-                : network.getLong(data + Long.BYTES);
-        return likely.high() == high && likely.low() == low ? likely : new Endpoint(high, low, 0);
+    /** The address in the message's data, with port 0. For IPv4 it follows the index of an interface. */
+    Endpoint read(NativeMemory memory, int data) {
+        long first = Long.reverseBytes(memory.get(data));
+        return this == IPV4
+                ? Endpoint.ipv4((int) first, 0)
+                : new Endpoint(first, Long.reverseBytes(memory.get(data + Long.BYTES)), 0);
     }
 
     /** Writes a whole message, which names no interface, and returns the room that it takes. */
-    int write(ByteBuffer memory, ByteBuffer network, int at, Endpoint source) {
-        int data = at + SegmentedMmsghdrArray.DATA;
-        memory.putLong(at, (long) SegmentedMmsghdrArray.DATA + dataSize)
-                .putInt(at + SegmentedMmsghdrArray.LEVEL, level)
-                .putInt(at + SegmentedMmsghdrArray.TYPE, type);
-        if (this == IPV4) network.putLong(data, source.low() & 0xffffffffL);
-        else network.putLong(data, source.high()).putLong(data + Long.BYTES, source.low());
-        network.putInt(data + dataSize - Integer.BYTES, 0);
-        return SegmentedMmsghdrArray.DATA + Math.ceilDiv(dataSize, Long.BYTES) * Long.BYTES;
+    int write(NativeMemory memory, int at, Endpoint source) {
+        int data = at + MmsghdrArray.DATA;
+        int lastWord = data + (dataSize & -Long.BYTES);
+        memory.put(at, (long) MmsghdrArray.DATA + dataSize);
+        memory.put(at + MmsghdrArray.LEVEL_AND_TYPE, NativeMemory.pair(level, type));
+        memory.put(data, Long.reverseBytes(this == IPV4 ? source.low() & 0xffffffffL : source.high()));
+        if (this == IPV6) memory.put(data + Long.BYTES, Long.reverseBytes(source.low()));
+        memory.put(lastWord, 0);
+        return lastWord + Long.BYTES - at;
     }
 }

@@ -7,8 +7,14 @@ import java.nio.channels.SelectionKey;
 
 /** Where a router's thread waits. Closing it closes every registered channel. */
 public interface Poller extends Closeable {
-    /** Waits for at most so long, which may be zero or less. It serves each ready channel, after running {@code first}. */
-    void poll(long millis, Runnable first) throws IOException;
+    /**
+     * Waits for at most so long, which may be zero or less. It serves each ready channel, after running {@code first}. But if
+     * only the socket of {@link #expectPacketsAt} is ready, it may return true instead.
+     */
+    boolean poll(long millis, Runnable first) throws IOException;
+
+    /** Names a registered socket that ends most waits, and is always watched for reading. */
+    default void expectPacketsAt(SelectableChannel socket, int descriptor) {}
 
     /** Ends the present or the next wait. Any thread may call it. */
     void wake();

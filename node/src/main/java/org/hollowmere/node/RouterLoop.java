@@ -20,6 +20,7 @@ import org.hollowmere.core.router.RouterSetup;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class RouterLoop implements Executor, Reactor {
     private static final Logger LOG = LoggerFactory.getLogger("router");
     private static final int TASKS_PER_TURN = 1024;
+    private static final int TURNS_PER_CALL = 32;
 
     /** About as many packets as the kernel keeps for the socket. */
     private static final int MAX_BATCHES_PER_TURN = 64;
@@ -71,10 +73,18 @@ public final class RouterLoop implements Executor, Reactor {
     private final Router router;
     private final PacketSink incoming;
     private final Destinations destinations;
-    private final OnlineClock whileOnline;
+    /** Null unless the device sleeps. */
+    private final @Nullable OnlineClock whileOnline;
+
     private volatile boolean running = true;
+
+    // They spare most turns a look into the two queues.
+    private volatile boolean hasTasks;
+    private boolean hasUnread;
+
     private long wallClock;
     private long turnBeganAt;
+    private long restMillis;
     private boolean packetsLeft;
     private boolean deferredLeft;
     private boolean inTurn;
@@ -98,7 +108,7 @@ public final class RouterLoop implements Executor, Reactor {
         RouterSetup given = setup.apply(harness.outgoing(transport, this)).withCarrier(transport);
         router = Router.start(given.withWorkers(machine.cryptoWorkers(this)), timers.now(), wallClock);
         destinations = new Destinations(router::open, due -> deadline(due).hasPassed());
-        whileOnline = new OnlineClock(this, router.sleep(), this::work);
+        whileOnline = router.sleep().isEnabled() ? new OnlineClock(this, router.sleep(), this::work) : null;
         incoming = harness.incoming(router::receive, this);
         transport.attach(this, this::receive);
     }
@@ -122,6 +132,7 @@ public final class RouterLoop implements Executor, Reactor {
     @Override
     public void execute(Runnable task) {
         tasks.add(task);
+        hasTasks = true;
         poller.wake();
     }
 
@@ -139,7 +150,7 @@ public final class RouterLoop implements Executor, Reactor {
 
     /** This loop, but with a clock that stands still while a device sleeps. It times requests that wait for the network. */
     public Reactor whileOnline() {
-        return whileOnline;
+        return whileOnline == null ? this : whileOnline;
     }
 
     /** Use this to open a destination, not the router itself. */
@@ -192,6 +203,11 @@ public final class RouterLoop implements Executor, Reactor {
         return poller.register(channel, interest, handler);
     }
 
+    /** See {@link Poller#expectPacketsAt}. It must be the transport's. */
+    void expectPacketsAt(SelectableChannel socket, int descriptor) {
+        poller.expectPacketsAt(socket, descriptor);
+    }
+
     /** See {@link Transport#endpoint}. Any thread may ask. */
     public Endpoint endpoint() {
         return transport.endpoint();
@@ -210,36 +226,50 @@ public final class RouterLoop implements Executor, Reactor {
     private void run() {
         try (transport;
                 poller) {
-            for (long due = now(); running; ) due = turn(due);
+            for (long due = now(); running; ) due = someTurns(due);
         } catch (IOException | RuntimeException | Error e) {
             stopped.completeExceptionally(e);
         }
         stopped.complete(null);
     }
 
+    /** A method that is called only once stays interpreted for its first 30,000 rounds, so the loop is mostly in this one. */
+    private long someTurns(long firstTimer) throws IOException {
+        long due = firstTimer;
+        for (int i = 0; i < TURNS_PER_CALL && running; i++) due = turn(due);
+        return due;
+    }
+
     private long turn(long nextTimer) throws IOException {
-        long due = Math.max(nextTimer, rest());
-        long wait = tasks.isEmpty() && unread.isEmpty() && !deferredLeft ? due - Deadline.monotonicClock() : 0;
+        long due = restMillis == 0 ? nextTimer : Math.max(nextTimer, rest());
+        long wait = !hasTasks && !hasUnread && !deferredLeft ? due - Deadline.monotonicClock() : 0;
         inTurn = false;
-        poller.poll(wait, beginTurn);
+        boolean hasPackets = poller.poll(wait, beginTurn);
         beginTurn();
-        readWhatWasLeft();
+        if (hasPackets) receive();
+        if (hasUnread) readWhatWasLeft();
         if (lag.sample(due, now())) {
             router.reportCoreWait(poller.takeCoreWaitPercent());
             router.reportLag(lag.take(now()));
+            restMillis = router.restMillis();
         }
-        for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++)
-            tasks.remove().run();
+        if (hasTasks) runTasks();
         long next = finishTurn();
         transport.flush();
         return next;
     }
 
+    private void runTasks() {
+        hasTasks = false;
+        for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++)
+            tasks.remove().run();
+        if (!tasks.isEmpty()) hasTasks = true;
+    }
+
     /** Sleeps for what is left of {@link Router#restMillis}, and returns when that was over. */
     private long rest() {
-        long millis = router.restMillis();
-        if (millis == 0 || packetsLeft || deferredLeft || !unread.isEmpty()) return Long.MIN_VALUE;
-        long until = turnBeganAt + millis;
+        if (packetsLeft || deferredLeft || hasUnread) return Long.MIN_VALUE;
+        long until = turnBeganAt + restMillis;
         poller.rest(until - Deadline.monotonicClock());
         return until;
     }
@@ -263,7 +293,7 @@ public final class RouterLoop implements Executor, Reactor {
 
     private void advanceTo(long time) {
         timers.advance(time);
-        whileOnline.advance();
+        if (whileOnline != null) whileOnline.advance();
         router.advance(now(), wallClock - (turnBeganAt - now()));
     }
 
@@ -272,7 +302,8 @@ public final class RouterLoop implements Executor, Reactor {
         while (true) {
             long routerDue = router.finishTurn();
             workedSinceFinish = false;
-            long ownDue = Math.min(timers.run(), whileOnline.run());
+            long ownDue = timers.run();
+            if (whileOnline != null) ownDue = Math.min(ownDue, whileOnline.run());
             if (!workedSinceFinish) return Math.min(routerDue, ownDue);
             router.advance(now(), wallClock);
         }
@@ -283,7 +314,7 @@ public final class RouterLoop implements Executor, Reactor {
      * first are old. One that lasts is a flood, and gets one batch a turn, so that timers stay on time.
      */
     private void receive() {
-        if (!unread.isEmpty()) {
+        if (hasUnread) {
             readAgain = true;
             return;
         }
@@ -302,6 +333,7 @@ public final class RouterLoop implements Executor, Reactor {
     private void onPacket(Endpoint from, byte[] packet, int length) {
         if (outOfTime) {
             unread.add(new Unread(from, Arrays.copyOf(packet, length)));
+            hasUnread = true;
             return;
         }
         incoming.send(from, packet, length);
@@ -312,7 +344,8 @@ public final class RouterLoop implements Executor, Reactor {
         while (!outOfTime && unread.poll() instanceof Unread(Endpoint from, byte[] packet)) {
             onPacket(from, packet, packet.length);
         }
-        if (!unread.isEmpty()) lag.onPacketsLeft();
+        hasUnread = !unread.isEmpty();
+        if (hasUnread) lag.onPacketsLeft();
         else if (readAgain) receive();
     }
 

@@ -1,8 +1,5 @@
 package org.hollowmere.node;
 
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import org.hollowmere.core.link.PacketSink;
@@ -21,10 +18,6 @@ final class SegmentedMmsghdrArray {
     /** A run must fit one UDP datagram. */
     private static final int MAX_RUN = 65_000 / MmsghdrArray.MAX_PACKET;
 
-    // Offsets within a {@code cmsghdr}.
-    static final int LEVEL = 8;
-    static final int TYPE = 12;
-    static final int DATA = 16;
     private static final int SEGMENT_CONTROL_SIZE = 24;
 
     /** The size of the segments, and then the address to send from. */
@@ -34,10 +27,7 @@ final class SegmentedMmsghdrArray {
     private static final int CONTROLS_AT = MmsghdrArray.COUNT * MmsghdrArray.HEADER_SIZE;
     private static final int IOVECS_AT = CONTROLS_AT + MmsghdrArray.COUNT * CONTROL_SIZE;
 
-    private final ByteBuffer memory = ByteBuffer.allocateDirect(IOVECS_AT + MmsghdrArray.COUNT * IOVEC_SIZE)
-            .order(ByteOrder.nativeOrder());
-    private final ByteBuffer network = memory.duplicate().order(ByteOrder.BIG_ENDIAN);
-    private final long base = MemorySegment.ofBuffer(memory).address();
+    private final NativeMemory memory = new NativeMemory(IOVECS_AT + MmsghdrArray.COUNT * IOVEC_SIZE);
     private final MmsghdrArray packets;
     private int maxRun;
     /** The packets' indexes, run after run. */
@@ -53,10 +43,9 @@ final class SegmentedMmsghdrArray {
         for (int run = 0; run < MmsghdrArray.COUNT; run++) {
             int header = run * MmsghdrArray.HEADER_SIZE;
             int control = CONTROLS_AT + run * CONTROL_SIZE;
-            memory.putInt(header + MmsghdrArray.NAME_LENGTH, MmsghdrArray.ADDRESS_SIZE);
-            memory.putLong(control, DATA + Short.BYTES)
-                    .putInt(control + LEVEL, IPPROTO_UDP)
-                    .putInt(control + TYPE, UDP_SEGMENT);
+            memory.put(header + MmsghdrArray.NAME_LENGTH, MmsghdrArray.ADDRESS_SIZE);
+            memory.put(control, MmsghdrArray.DATA + Short.BYTES);
+            memory.put(control + MmsghdrArray.LEVEL_AND_TYPE, NativeMemory.pair(IPPROTO_UDP, UDP_SEGMENT));
         }
     }
 
@@ -78,7 +67,7 @@ final class SegmentedMmsghdrArray {
     }
 
     long pointer(int run) {
-        return base + (long) run * MmsghdrArray.HEADER_SIZE;
+        return memory.pointer(run * MmsghdrArray.HEADER_SIZE);
     }
 
     int size(int run) {
@@ -110,19 +99,19 @@ final class SegmentedMmsghdrArray {
         int first = packet(run, 0);
         for (int at = runStarts[run]; at < runStarts[run + 1]; at++) {
             int iovec = IOVECS_AT + at * IOVEC_SIZE;
-            memory.putLong(iovec, packets.packetPointer(order[at]))
-                    .putLong(iovec + Long.BYTES, packets.length(order[at]));
+            memory.put(iovec, packets.packetPointer(order[at]));
+            memory.put(iovec + Long.BYTES, packets.length(order[at]));
         }
-        memory.putLong(header, packets.addressPointer(first));
-        memory.putLong(header + MmsghdrArray.IOV, base + IOVECS_AT + (long) runStarts[run] * IOVEC_SIZE);
-        memory.putLong(header + MmsghdrArray.IOV_COUNT, size(run));
+        memory.put(header, packets.addressPointer(first));
+        memory.put(header + MmsghdrArray.IOV, memory.pointer(IOVECS_AT + runStarts[run] * IOVEC_SIZE));
+        memory.put(header + MmsghdrArray.IOV_COUNT, size(run));
         int control = CONTROLS_AT + run * CONTROL_SIZE;
-        memory.putShort(control + DATA, (short) packets.length(first));
+        memory.put(control + MmsghdrArray.DATA, packets.length(first));
         int end = control + SEGMENT_CONTROL_SIZE;
         int start = size(run) > 1 ? control : end;
         Endpoint source = packets.source(first);
-        if (source != null) end += packets.packetInfo().write(memory, network, end, source);
-        memory.putLong(header + MmsghdrArray.CONTROL, base + start)
-                .putLong(header + MmsghdrArray.CONTROL_LENGTH, (long) end - start);
+        if (source != null) end += packets.packetInfo().write(memory, end, source);
+        memory.put(header + MmsghdrArray.CONTROL, memory.pointer(start));
+        memory.put(header + MmsghdrArray.CONTROL_LENGTH, (long) end - start);
     }
 }

@@ -1,7 +1,6 @@
 package org.hollowmere.node;
 
 import java.io.IOException;
-import java.lang.foreign.ValueLayout;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -30,9 +29,6 @@ public final class UdpSocket implements Transport {
 
     /** For so long, one route stands for all of its address family. */
     private static final long ROUTE_MILLIS = 1_000;
-
-    private static final boolean CAN_BATCH =
-            System.getProperty("os.name").equals("Linux") && ValueLayout.ADDRESS.byteSize() == Long.BYTES;
 
     private final DatagramChannel channel;
     private final Endpoint endpoint;
@@ -162,15 +158,20 @@ public final class UdpSocket implements Transport {
     @Override
     public void attach(RouterLoop loop, Runnable onReadable) throws IOException {
         loop.register(channel, SelectionKey.OP_READ, _ -> onReadable.run());
+        if (batches != null) loop.expectPacketsAt(channel, batches.descriptor());
     }
 
     @Override
     public boolean drain(PacketSink router) throws IOException {
-        if (batches != null && batches.shouldReceiveRuns()) {
+        if (batches == null) return drainWithoutBatches(router);
+        if (batches.shouldReceiveRuns()) {
             batches.receiveRuns();
             if (deferred != null) deferred.receiveRuns();
         }
-        if (batches != null) return batches.drain(router, packet) < MmsghdrArray.COUNT;
+        return batches.drain(router, packet) < MmsghdrArray.COUNT;
+    }
+
+    private boolean drainWithoutBatches(PacketSink router) throws IOException {
         for (int i = 0; i < MmsghdrArray.COUNT; i++) {
             if (!(channel.receive(in.clear()) instanceof InetSocketAddress from)) return true;
             in.get(0, packet, 0, in.position());
@@ -187,7 +188,8 @@ public final class UdpSocket implements Transport {
     /** Switches to batched system calls. False if they are not available. */
     boolean startBatching() throws IOException {
         InetSocketAddress own = address();
-        if (CAN_BATCH) batches = Batches.of(endpointOf(own), own.getAddress() instanceof Inet4Address, () -> unsent++);
+        if (Libc.AVAILABLE)
+            batches = Batches.of(endpointOf(own), own.getAddress() instanceof Inet4Address, () -> unsent++);
         if (batches == null) return false;
         deferred = DeferredSocket.beside(channel, batches, open(own));
         return true;

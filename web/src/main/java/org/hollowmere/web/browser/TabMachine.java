@@ -24,8 +24,9 @@ final class TabMachine implements Machine {
         var parker = new Parker();
         return new Poller() {
             @Override
-            public void poll(long millis, Runnable first) {
+            public boolean poll(long millis, Runnable first) {
                 parker.park(millis);
+                return false;
             }
 
             @Override
