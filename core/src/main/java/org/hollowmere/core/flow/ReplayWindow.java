@@ -1,15 +1,20 @@
 package org.hollowmere.core.flow;
 
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A sliding window of the sequence numbers that have been received: a ring of bits, as in RFC 6479. The ring starts as
- * one word, since most sequences are short.
+ * A sliding window of the sequence numbers that have been received: a ring of bits, as in RFC 6479. The word of the newest
+ * number is kept apart, so numbers that come in order seldom touch the ring, and a short sequence needs none.
  */
 public final class ReplayWindow {
+    private static final int WORD_SHIFT = 6;
+
     private final int size;
-    private long[] ring = new long[1];
     private long newest = -1;
+    private long newestWord;
+
+    /** The words before that one. */
+    private long @Nullable [] ring;
 
     /** It remembers {@code size} numbers, a multiple of 64. */
     public ReplayWindow(int size) {
@@ -29,24 +34,38 @@ public final class ReplayWindow {
 
     /** Whether the number was received. False for a number that is older than the window. */
     public boolean has(long number) {
-        return isInWindow(number) && (ring[word(number)] & 1L << number) != 0;
+        if (!isInWindow(number)) return false;
+        long word = number >> WORD_SHIFT;
+        return ((word == newest >> WORD_SHIFT ? newestWord : ring()[place(word)]) & 1L << number) != 0;
     }
 
     public void add(long number) {
         assert isNew(number);
-        if (number >= Long.SIZE && ring.length < size / Long.SIZE) ring = Arrays.copyOf(ring, size / Long.SIZE);
-        for (long skipped = Math.max(newest + 1, number - size); skipped < number; skipped++) {
-            ring[word(skipped)] &= ~(1L << skipped);
-        }
-        ring[word(number)] |= 1L << number;
-        newest = Math.max(newest, number);
+        long word = number >> WORD_SHIFT;
+        long current = newest < 0 ? 0 : newest >> WORD_SHIFT;
+        if (word > current) advance(current, word);
+        if (word < current) ring()[place(word)] |= 1L << number;
+        else newestWord |= 1L << number;
+        if (number > newest) newest = number;
+    }
+
+    private void advance(long from, long to) {
+        long[] words = ring();
+        for (long word = Math.max(from, to - words.length); word < to; word++)
+            words[place(word)] = word == from ? newestWord : 0;
+        newestWord = 0;
     }
 
     private boolean isInWindow(long number) {
         return number >= 0 && number <= newest && newest - number < size;
     }
 
-    private int word(long number) {
-        return (int) (number % size) / Long.SIZE;
+    private long[] ring() {
+        if (ring == null) ring = new long[size / Long.SIZE];
+        return ring;
+    }
+
+    private int place(long word) {
+        return (int) (word % (size / Long.SIZE));
     }
 }

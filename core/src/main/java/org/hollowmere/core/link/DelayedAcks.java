@@ -1,8 +1,8 @@
 package org.hollowmere.core.link;
 
-import java.util.ArrayDeque;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The links that have a delayed ack pending, oldest first. A wake-up costs more CPU than a packet, so an ack that has
@@ -13,8 +13,9 @@ final class DelayedAcks {
     private static final int MIN_DELAY_MILLIS = 8;
 
     private final Timers timers;
-    private final ArrayDeque<LinkEnd> pending = new ArrayDeque<>();
     private final Timer timer;
+    private @Nullable LinkEnd first;
+    private @Nullable LinkEnd last;
 
     DelayedAcks(Timers timers) {
         this.timers = timers;
@@ -23,19 +24,28 @@ final class DelayedAcks {
 
     /** Called when the link starts to delay an ack. */
     void add(LinkEnd link) {
-        pending.add(link);
+        if (last == null) first = link;
+        else last.nextDelayedAck = link;
+        last = link;
         timer.noLaterThan(timers.now() + AckTracker.MAX_ACK_DELAY_MILLIS);
     }
 
     /** Sends the acks that have waited long enough, and forgets those that were piggybacked meanwhile. */
     void release() {
-        for (LinkEnd link = pending.peek(); link != null; link = pending.peek()) {
+        if (first != null) releaseOldest();
+    }
+
+    private void releaseOldest() {
+        for (LinkEnd link = first; link != null; link = first) {
             long since = link.ackDelayedAt();
             if (since != Timers.NEVER && timers.now() - since < MIN_DELAY_MILLIS) {
                 timer.at(since + AckTracker.MAX_ACK_DELAY_MILLIS);
                 return;
             }
-            pending.remove().releaseAck();
+            first = link.nextDelayedAck;
+            if (first == null) last = null;
+            link.nextDelayedAck = null;
+            link.releaseAck();
         }
         timer.cancel();
     }

@@ -49,6 +49,9 @@ final class Delays {
     /** The neighbours whose last answer was late, beyond the life of their links. */
     private final ExpiringMap<Endpoint, Integer> latest;
 
+    /** From then on it is empty, and need not be asked. */
+    private long latestUntil = Long.MIN_VALUE;
+
     private long countedAt;
     private int median;
     private int quartile;
@@ -74,12 +77,13 @@ final class Delays {
     /** An answer that did not wait for our own line. */
     void onOwnDelayOf(long subnet, Endpoint neighbour, int lateMillis) {
         if (lateMillis < LATE_FROM_MILLIS) {
-            latest.remove(neighbour);
+            if (timers.now() < latestUntil) latest.remove(neighbour);
             return;
         }
         long now = timers.now();
         var peak = new Peak(Math.min(lateMillis, MAX_WORST_MILLIS), now);
         latest.put(neighbour, peak.millis);
+        latestUntil = now + WORST_FADES_IN_MILLIS;
         if (peak.millis >= slowest.lateMillis(now)) {
             if (subnet != slowestSubnet && slowest.lateMillis(now) > runnerUp.lateMillis(now)) runnerUp = slowest;
             slowest = peak;
@@ -93,7 +97,7 @@ final class Delays {
 
     /** By how much its last answer was late, or 0. */
     int latestMillis(Endpoint neighbour) {
-        return Objects.requireNonNullElse(latest.get(neighbour), 0);
+        return timers.now() < latestUntil ? Objects.requireNonNullElse(latest.get(neighbour), 0) : 0;
     }
 
     /** By how much a typical round trip is too long, or 0 if that is too little to matter. */

@@ -4,10 +4,9 @@ package org.hollowmere.core.time;
 public final class Timer {
     private final Timers timers;
     final Runnable action;
-    int index = -1;
 
-    /** How much sooner than its deadline it may fire. */
-    int slack;
+    /** Its id in {@link Timers} while it is set, or else -1. */
+    int id = -1;
 
     Timer(Timers timers, Runnable action) {
         this.timers = timers;
@@ -15,7 +14,7 @@ public final class Timer {
     }
 
     public void at(long deadline) {
-        between(deadline, deadline);
+        timers.schedule(this, deadline, 0);
     }
 
     /**
@@ -24,8 +23,7 @@ public final class Timer {
      */
     public void between(long earliest, long latest) {
         assert earliest <= latest;
-        slack = Math.toIntExact(latest - earliest);
-        timers.schedule(this, latest);
+        timers.schedule(this, latest, Math.toIntExact(latest - earliest));
     }
 
     public void after(long delay) {
@@ -38,10 +36,10 @@ public final class Timer {
     }
 
     public void cancel() {
-        timers.remove(this);
+        if (id >= 0) timers.remove(this);
     }
 
     public boolean isSet() {
-        return index >= 0;
+        return id >= 0;
     }
 }

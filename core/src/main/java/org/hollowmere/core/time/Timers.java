@@ -14,8 +14,17 @@ public final class Timers {
     private static final int MAX_ACTIONS_PER_TURN = 100_000;
 
     private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
-    private Timer[] heap = new Timer[16];
-    private long[] deadlines = new long[16];
+
+    /**
+     * Two words for each timer that is set: its deadline, and its slack and id. So moving a timer touches no other timer's object,
+     * each of which would be a cache miss. The ids that are free follow the last entry.
+     */
+    private long[] heap = new long[0];
+
+    // By id.
+    private Timer[] timers = new Timer[0];
+    private int[] positions = new int[0];
+
     private int size;
     private long now;
 
@@ -55,14 +64,14 @@ public final class Timers {
      */
     public long run() {
         for (long left = MAX_ACTIONS_PER_TURN + 16L * (size + deferred.size()); left > 0; left--) {
-            if (size > 0 && deadlines[0] - heap[0].slack <= now) {
-                Timer due = heap[0];
+            if (size > 0 && heap[0] - (heap[1] >>> Integer.SIZE) <= now) {
+                Timer due = timers[(int) heap[1]];
                 remove(due);
                 due.action.run();
             } else if (!deferred.isEmpty()) {
                 deferred.remove().run();
             } else {
-                return size > 0 ? deadlines[0] : NEVER;
+                return size > 0 ? heap[0] : NEVER;
             }
         }
         throw new IllegalStateException("a turn does not end");
@@ -71,52 +80,59 @@ public final class Timers {
     /** When {@link #run} next has something to do. */
     public long nextDeadline() {
         if (!deferred.isEmpty()) return now;
-        return size > 0 ? deadlines[0] : NEVER;
+        return size > 0 ? heap[0] : NEVER;
     }
 
     long deadline(Timer timer) {
-        return timer.index < 0 ? NEVER : deadlines[timer.index];
+        return timer.id < 0 ? NEVER : heap[2 * positions[timer.id]];
     }
 
-    void schedule(Timer timer, long deadline) {
-        if (timer.index < 0) {
-            if (size == heap.length) {
-                heap = Arrays.copyOf(heap, 2 * size);
-                deadlines = Arrays.copyOf(deadlines, 2 * size);
-            }
-            timer.index = size++;
+    /** It may fire so much sooner than its deadline as its slack says. */
+    void schedule(Timer timer, long deadline, int slack) {
+        if (timer.id < 0) {
+            if (size == timers.length) grow();
+            timer.id = (int) heap[2 * size + 1];
+            timers[timer.id] = timer;
+            positions[timer.id] = size++;
         }
-        sift(timer.index, timer, deadline);
+        sift(positions[timer.id], deadline, (long) slack << Integer.SIZE | timer.id);
     }
 
-    @SuppressWarnings("NullAway") // Slots past the size are empty.
+    @SuppressWarnings("NullAway") // A free id has no timer.
     void remove(Timer timer) {
-        int hole = timer.index;
-        if (hole < 0) return;
-        assert heap[hole] == timer;
-        timer.index = -1;
-        Timer last = heap[--size];
-        heap[size] = null;
-        if (hole < size) sift(hole, last, deadlines[size]);
+        int id = timer.id;
+        assert timers[id] == timer;
+        timer.id = -1;
+        timers[id] = null;
+        int last = --size;
+        if (positions[id] < last) sift(positions[id], heap[2 * last], heap[2 * last + 1]);
+        heap[2 * last + 1] = id;
     }
 
-    private void sift(int start, Timer timer, long deadline) {
+    private void grow() {
+        int capacity = Math.max(16, 2 * size);
+        heap = Arrays.copyOf(heap, 2 * capacity);
+        timers = Arrays.copyOf(timers, capacity);
+        positions = Arrays.copyOf(positions, capacity);
+        for (int id = size; id < capacity; id++) heap[2 * id + 1] = id;
+    }
+
+    private void sift(int start, long deadline, long slackAndId) {
         int hole = start;
-        while (hole > 0 && deadlines[(hole - 1) / 2] > deadline) hole = fill(hole, (hole - 1) / 2);
-        for (int child = 2 * hole + 1; child < size; child = 2 * hole + 1) {
-            if (child + 1 < size && deadlines[child + 1] < deadlines[child]) child++;
-            if (deadlines[child] >= deadline) break;
-            hole = fill(hole, child);
+        while (true) {
+            int next = (hole - 1) >> 1;
+            if (hole == 0 || heap[2 * next] <= deadline) {
+                next = 2 * hole + 1;
+                if (next + 1 < size && heap[2 * next + 2] < heap[2 * next]) next++;
+                if (next >= size || heap[2 * next] >= deadline) break;
+            }
+            heap[2 * hole] = heap[2 * next];
+            heap[2 * hole + 1] = heap[2 * next + 1];
+            positions[(int) heap[2 * hole + 1]] = hole;
+            hole = next;
         }
-        heap[hole] = timer;
-        deadlines[hole] = deadline;
-        timer.index = hole;
-    }
-
-    private int fill(int hole, int from) {
-        heap[hole] = heap[from];
-        deadlines[hole] = deadlines[from];
-        heap[hole].index = hole;
-        return from;
+        heap[2 * hole] = deadline;
+        heap[2 * hole + 1] = slackAndId;
+        positions[(int) slackAndId] = hole;
     }
 }

@@ -8,9 +8,8 @@ import java.util.random.RandomGenerator;
 
 /** Big-endian fields read and written in place, for the paths that must not allocate. */
 public final class Bytes {
-    /** The web page has no VarHandles, and replaces the six methods that use these. */
+    /** The web page has no VarHandles, and replaces the four methods that use these. */
     private static final class Views {
-        static final VarHandle SHORT = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
         static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
         static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     }
@@ -18,7 +17,7 @@ public final class Bytes {
     private Bytes() {}
 
     public static int u16(byte[] bytes, int at) {
-        return Short.toUnsignedInt((short) Views.SHORT.get(bytes, at));
+        return (bytes[at] & 0xff) << 8 | (bytes[at + 1] & 0xff);
     }
 
     public static int i32(byte[] bytes, int at) {
@@ -30,7 +29,8 @@ public final class Bytes {
     }
 
     public static void putU16(byte[] bytes, int at, int value) {
-        Views.SHORT.set(bytes, at, (short) value);
+        bytes[at] = (byte) (value >>> 8);
+        bytes[at + 1] = (byte) value;
     }
 
     public static void putI32(byte[] bytes, int at, int value) {

@@ -158,6 +158,23 @@ class PacingTest {
         }
     }
 
+    /** A turn's packets bypass the queues only if none of them would have to wait. */
+    @Test
+    void onAnIdleButNarrowLineASignalPassesAFrameOfTheSameTurn() {
+        Node a = network.add(300);
+        Node stranger = network.add();
+        Link busy = a.connect(b);
+        Link signalled = a.connect(stranger);
+        network.run(1_000);
+        network.log.clear();
+
+        busy.send(Node.frame(1, 1000));
+        signalled.signal(Node.frame(2, 16));
+        network.run(1);
+
+        assertThat(network.sentBy(a)).extracting(Network.Packet::to).startsWith(stranger.endpoint);
+    }
+
     @Test
     void signalsPassWaitingFramesButCannotStarveThem() {
         Node a = network.add(1_000);

@@ -95,13 +95,8 @@ public final class Bindings {
     }
 
     @Backport(Bytes.class)
-    public static int u16(byte[] bytes, int at) {
-        return (bytes[at] & 0xff) << 8 | (bytes[at + 1] & 0xff);
-    }
-
-    @Backport(Bytes.class)
     public static int i32(byte[] bytes, int at) {
-        return u16(bytes, at) << 16 | u16(bytes, at + 2);
+        return Bytes.u16(bytes, at) << 16 | Bytes.u16(bytes, at + 2);
     }
 
     @Backport(Bytes.class)
@@ -110,15 +105,9 @@ public final class Bindings {
     }
 
     @Backport(Bytes.class)
-    public static void putU16(byte[] bytes, int at, int value) {
-        bytes[at] = (byte) (value >>> 8);
-        bytes[at + 1] = (byte) value;
-    }
-
-    @Backport(Bytes.class)
     public static void putI32(byte[] bytes, int at, int value) {
-        putU16(bytes, at, value >>> 16);
-        putU16(bytes, at + 2, value);
+        Bytes.putU16(bytes, at, value >>> 16);
+        Bytes.putU16(bytes, at + 2, value);
     }
 
     @Backport(Bytes.class)

@@ -7,10 +7,12 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.hollowmere.core.flow.FairQueue;
 import org.hollowmere.core.time.Timers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Queues items for a tunnel, and packs them into cells only when a cell can be sent, so a busier tunnel has fuller
  * cells. The items' sources share a {@link FairQueue}, so that one which floods the tunnel delays only itself.
+ * An item that is alone, and can leave in its own turn, never enters that queue.
  */
 public final class CellPacker {
     // What the heap needs beyond the items' bytes.
@@ -36,6 +38,12 @@ public final class CellPacker {
     private final Map<Long, Source> sources = new HashMap<>(2);
     private final FairQueue<Source> scheduler;
 
+    private final Runnable flush = this::flush;
+
+    /** The only item, from when it is added until a second is, or the turn ends. */
+    private byte @Nullable [] lone;
+
+    private long loneSource;
     private int bytes;
     private int items;
     private boolean flushDue;
@@ -50,9 +58,13 @@ public final class CellPacker {
     }
 
     public void add(long sourceId, byte[] item) {
-        Source source = sources.computeIfAbsent(sourceId, Source::new);
-        source.waiting.add(new Item(item, timers.now()));
-        scheduler.setActive(source.flow, true);
+        if (items == 0) {
+            lone = item;
+            loneSource = sourceId;
+        } else {
+            enqueueLone();
+            enqueue(sourceId, item);
+        }
         bytes += item.length;
         items++;
         flushSoon();
@@ -63,7 +75,7 @@ public final class CellPacker {
     }
 
     public long heapBytes() {
-        return bytes + (long) items * ITEM_OVERHEAD + (long) sources.size() * SOURCE_OVERHEAD;
+        return bytes + (long) items * ITEM_OVERHEAD + (long) (isQueueing() ? sources.size() : items) * SOURCE_OVERHEAD;
     }
 
     public int itemsWaiting() {
@@ -71,12 +83,14 @@ public final class CellPacker {
     }
 
     public int itemsWaiting(long sourceId) {
+        if (!isQueueing()) return sourceId == loneSource ? items : 0;
         Source source = sources.get(sourceId);
         return source == null ? 0 : source.waiting.size();
     }
 
     /** How long a source's oldest item has waited, or the length of a round of the fair queue if that is longer. */
     public long waitMillis(long sourceId) {
+        if (!isQueueing()) return 0;
         Source source = sources.get(sourceId);
         Item oldest = source == null ? null : source.waiting.peek();
         return Math.max(scheduler.roundMillis(), oldest == null ? 0 : timers.now() - oldest.since);
@@ -85,19 +99,43 @@ public final class CellPacker {
     public void flushSoon() {
         if (flushDue || items == 0) return;
         flushDue = true;
-        timers.defer(this::flush);
+        timers.defer(flush);
     }
 
     public void clear() {
         scheduler.clear();
         sources.clear();
+        lone = null;
         bytes = 0;
         items = 0;
     }
 
+    private boolean isQueueing() {
+        return items > 0 && lone == null;
+    }
+
+    private void enqueueLone() {
+        if (lone != null) enqueue(loneSource, lone);
+        lone = null;
+    }
+
+    private void enqueue(long sourceId, byte[] item) {
+        Source source = sources.computeIfAbsent(sourceId, Source::new);
+        source.waiting.add(new Item(item, timers.now()));
+        scheduler.setActive(source.flow, true);
+    }
+
     private void flush() {
         flushDue = false;
-        while (items > 0 && sender.hasRoom()) emit.accept(pack());
+        while (items > 0 && sender.hasRoom()) emit.accept(lone == null ? pack() : packLone(lone));
+        enqueueLone();
+    }
+
+    private byte[] packLone(byte[] item) {
+        lone = null;
+        items = 0;
+        bytes = 0;
+        return Arrays.copyOf(item, format.payloadFor(item.length));
     }
 
     private byte[] pack() {

@@ -30,6 +30,20 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     /** A stall report expires after this time. The next hop repeats it for every cell while the stall lasts. */
     private static final long STALLED_FOR_MILLIS = 2_000;
 
+    /** Not a lambda: under the quick compiler, making one that captures is a call into the JVM. */
+    private final class From implements RelayInstruments.Onward {
+        private final long source;
+
+        From(long source) {
+            this.source = source;
+        }
+
+        @Override
+        public void send(byte[] datagram, int at, int length) {
+            enqueue(source, datagram, at, length);
+        }
+    }
+
     public final long leaseId;
     private final CellSender sender;
     private final CellPacker packer;
@@ -64,7 +78,7 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
         ledger.onArrived();
         boolean reserved = reservation.take();
         boolean taken = reserved || mayBorrow(source);
-        if (taken) relay.forward((bytes, from, count) -> enqueue(source, bytes, from, count), datagram, at, length);
+        if (taken) relay.forward(new From(source), datagram, at, length);
         else if (!reserved) ledger.onOverReservation();
         checkLedger();
         // A queue behind a stall is no sign of a crowd, and "busy" would make senders hold back from the other leases
