@@ -15,7 +15,7 @@ Key = str | None
 
 
 ERASED, EXPIRY, RESEND_DAYS = (10**9, 0), 31, 30
-DAYS_BEHIND_FLOOR = {"letter": 0, "ack": 8, "done": 32, "pick": 32, "skip": 32, "label": 32}
+DAYS_BEHIND_FLOOR = {"letter": 0, "ack": 8, "done": 32, "pick": 32, "skip": 32, "label": 8}
 IN = "in its stream"  # How a pick shows a copy. Otherwise it has the label under which that is shown alone, or None.
 
 
@@ -90,7 +90,7 @@ class Facts:
                 self.done.update(body)
             elif rid[0] == "skip":
                 self.skips |= {(stream, seq) for stream, first, last in body for seq in range(first, last + 1)}
-            elif rid[0] == "pick":
+            elif rid[0] == "pick" and body:
                 letter, stream, by_drop, entries = body
                 for seq, key, how in entries:
                     self.copies[stream, seq] = key

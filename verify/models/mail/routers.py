@@ -140,8 +140,7 @@ class Reader(Client):
         if self.ballot is None and any(key for it in page for key in it[0].keys):
             seen = self.store.get(BALLOT, (V0,))[0]
             ballot = (seen[0] + 1, self.number)
-            yield from self.call({BALLOT: (ballot, None)}, kinds=("pick", "skip"))
-            yield from self.call(kinds=("ack", "done"))
+            yield from self.call({BALLOT: (ballot, None)}, kinds=("pick", "skip", "ack", "done"))
             self.ballot = ballot
             return True
         first: Store = {}
@@ -294,6 +293,22 @@ def sweep(c: Client) -> Task[None]:
     if has_all_letters and floor > c.facts.floor and c.facts.named <= c.facts.done:
         yield from c.call({FLOOR: ((floor, 0), None)})
         stats["floors"] += 1
+    yield from erase_picks(c)
+
+
+def erase_picks(c: Client) -> Task[None]:
+    """Rule 8, once the done keys are on two hosts. A reader that has listed neither is outbid, and so lists again."""
+    keys = {rid: {it[1] for it in body[3]} for rid, (_, body) in c.store.items() if rid[0] == "pick" and body}
+    spent = [rid for rid in keys if keys[rid] <= c.facts.done or rules.mutation == "ERASE_ANY_PICK"]
+    if not spent:
+        return
+    if rules.mutation != "PICKS_GO_WITHOUT_BALLOT":
+        ballot = (c.store.get(BALLOT, (V0,))[0][0] + 1, c.w.tick())
+        yield from c.call({BALLOT: (ballot, None)})
+        if c.store[BALLOT][0] > ballot:
+            return
+    yield from c.call({rid: (ERASED, None) for rid in spent})
+    stats["picks erased"] += len(spent)
 
 
 class Writer(Client):

@@ -24,6 +24,8 @@ MUTATIONS = {
     "TWO_HOSTS_ONLY": "a reader never asks the third host",
     "FLOOR_ON_TWO": "two hosts' word raises the floor",
     "FACTS_GO_WITH_MAIL": "the floor erases facts as early as letters",
+    "ERASE_ANY_PICK": "a pick is erased though its keys are not done",
+    "PICKS_GO_WITHOUT_BALLOT": "picks are erased without outbidding the readers",
     "NO_RESERVE": "full hosts refuse facts",
     "MOVE_SHOWS_AT_ONCE": "moved letters are shown before their move has ended",
     "MOVE_THAWS": "the file is used again after an unconfirmed end of its move",

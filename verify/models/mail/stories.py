@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from hosts import Client, Place
 from judge import Broken
-from records import IN, Key
+from records import BALLOT, ERASED, IN, Key, merge
 from routers import File, Reader, Writer, sweep
 from world import World
 
@@ -248,7 +248,35 @@ def picks_wait_for_each_other() -> None:
     s.expect(2)
 
 
+def a_pick_is_erased_during_a_listing() -> None:
+    """One host answers before the key is done, and the other once it has copied the pick's tombstone and no more."""
+    s = Story()
+    s.post("by drop", "k")
+    writer = Writer(s, 0, False)
+    s.start(writer, writer.send(("k",)))
+    s.settle()
+    s.without(0)
+    first, slow = s.connect(0), s.connect(1)
+    first.credit = slow.credit = 9
+    while not any(call.client is slow and BALLOT in call.put for call, _ in s.packets):
+        s.deliver() if s.packets else s.wake()
+    early, late, _ = held = [it for it in s.packets if it[0].client is slow and BALLOT in it[0].put]
+    s.packets = [it for it in s.packets if it not in held]
+    s.settle(first)
+    s.packets.append(early)
+    s.without(1)
+    s.ack_last(first, first)
+    s.sweep()
+    for rid, record in s.hosts[0].store.items():
+        if rid[0] == "pick" and record[0] == ERASED:
+            merge(s.hosts[1].store, rid, record)
+    s.packets.append(late)
+    s.settle(slow)
+    s.expect(0)
+
+
 STORIES = [
+    a_pick_is_erased_during_a_listing,
     picks_wait_for_each_other,
     an_id_needs_no_third_host,
     a_key_outlives_its_letter,

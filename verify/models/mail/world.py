@@ -69,7 +69,7 @@ class World:
     def keep(self, host: Host, store: Store, rid: Id, record: Record) -> None:
         held = [it[1] for key, it in store.items() if key[0] == "letter" and it[1]] if rid == FLOOR else []
         merge(store, rid, record)
-        if record[0] == ERASED:
+        if record[0] == ERASED and rid[0] == "letter":
             self.judge.on_erased(self.judge.letters[rid])
         for letter in held:
             if letter.id not in store and not host.lies:

@@ -57,13 +57,7 @@ class HostedStorageTest {
         Run(World world) throws StorageFailure {
             this.world = world;
             machine = world.newMachine();
-            mail = new HostedMail(
-                    world.join(machine.launch()),
-                    () -> {},
-                    world.root,
-                    world.token(8 << 20),
-                    new MailConverter(),
-                    _ -> {});
+            mail = unlisted(world, machine);
             writer = world.random.nextLong();
             mail.list(false, facts::add);
         }
@@ -231,7 +225,6 @@ class HostedStorageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/busy-mailbox-opens-slowly.md", withExceptions = AssertionError.class)
     void aStartDoesNotWaitForThePicksOfAMonthsAcknowledgedMail() throws Exception {
         World.run(Seeds.of(9), world -> {
             var run = new Run(world);
@@ -247,9 +240,52 @@ class HostedStorageTest {
                 run.mail.write(List.of(new Fact.Done(done.subList(from, from + 4000))));
             world.sleep(120);
             world.skipDays(3);
-            new MailStore(new Run(world).mail).raiseFloor(world.now());
+            new MailStore(unlisted(world, world.newMachine())).raiseFloor(world.now());
 
             assertThat(run.millisOf(() -> new Run(world))).isLessThan(40_000);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/busy-mailbox-opens-slowly.md", withExceptions = AssertionError.class)
+    void norForTheLabelsOfAWeeksAnswers() throws Exception {
+        World.run(Seeds.of(9), world -> assertThat(millisToStart(world, 7)).isLessThan(40_000));
+    }
+
+    @Test
+    void norForThoseOfOlderOnes() throws Exception {
+        World.run(Seeds.of(9), world -> assertThat(millisToStart(world, 11)).isLessThan(40_000));
+    }
+
+    /** So many days after 40,000 answers. */
+    private static long millisToStart(World world, int days) throws Exception {
+        var run = new Run(world);
+        var labels = new ArrayList<Fact>();
+        for (int i = 0; i < 40_000; i++)
+            labels.add(new Fact.Label(new Position(world.now() / 1000, 1, i), "q" + i, i, 0, world.now()));
+        run.mail.write(labels);
+        world.sleep(120);
+        world.skipDays(days);
+        run.mail.raiseFloor(world.now() / 1000 - Duration.ofDays(2).toSeconds());
+        return run.millisOf(() -> new Run(world));
+    }
+
+    @Test
+    void aPickStaysUntilAllItsKeysAreDoneAndItsBallotIsStillListed() throws Exception {
+        World.run(Seeds.of(13), world -> {
+            var run = new Run(world);
+            var read = new Fact.Pick.Copy(0, new Key(1, 1, world.now(), false), new MessageName(1, 0));
+            var unread = new Fact.Pick.Copy(1, new Key(2, 2, world.now(), false), new MessageName(2, 1));
+            for (int i = 0; i < 10; i++) run.mail.write(List.of(new Fact.Pick(run.store(10), 1, 5, 1, List.of(read))));
+            Fact needed = new Fact.Pick(run.store(10), 2, 5, 2, List.of(read, unread));
+            run.mail.write(List.of(needed, new Fact.Done(List.of(read.key()))));
+            world.hosts.getLast().machine.kill();
+
+            new MailStore(unlisted(world, world.newMachine())).raiseFloor(world.now());
+
+            var next = new Run(world);
+            assertThat(next.facts).filteredOn(Fact.Pick.class::isInstance).containsExactly(needed);
+            assertThat(next.mail.listedBallot()).isGreaterThan(5);
         });
     }
 
@@ -395,6 +431,11 @@ class HostedStorageTest {
             assertThat(new Run(world).facts).contains(ACK).hasSizeGreaterThan(15);
             assertThat(run.letters()).isEmpty();
         });
+    }
+
+    private static HostedMail unlisted(World world, SimMachine machine) {
+        return new HostedMail(
+                world.join(machine.launch()), () -> {}, world.root, world.token(8 << 20), new MailConverter(), _ -> {});
     }
 
     private static List<Position> drain(LetterFeed feed) throws StorageFailure {

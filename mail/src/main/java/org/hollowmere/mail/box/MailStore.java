@@ -50,6 +50,9 @@ public final class MailStore implements AutoCloseable {
 
     private static final long FLOOR_EVERY_MILLIS = Duration.ofHours(1).toMillis();
 
+    /** A start lists fewer in one short page, and a device that sleeps pays for each request. */
+    private static final int PICKS_WORTH_ERASING = 8;
+
     /** Beyond so many, one search for the letters of acks goes on to the end. */
     private static final int MAX_UNMET = 1024;
 
@@ -346,6 +349,7 @@ public final class MailStore implements AutoCloseable {
         inTurn(sweeps, () -> {
             sweeper.raiseFloor(
                     networkTime, storage.isRemote() ? Platform.current().wallClock() : networkTime);
+            sweeper.erasePicks(PICKS_WORTH_ERASING, () -> inTurn(readings, ledger::prepare));
             return true;
         });
     }

@@ -50,6 +50,11 @@ public interface FactStore {
      */
     long prepare(long ballot, Sink sink) throws StorageFailure;
 
+    /** The highest ballot that a listing has met, which outlasts its picks. It does not wait. */
+    default long listedBallot() {
+        return 0;
+    }
+
     /**
      * In one round trip, also while a host is down. Acks and {@link Fact.Done} may use the last of the room.
      *
@@ -65,6 +70,9 @@ public interface FactStore {
     /** Frees the room of acknowledged letters, for good. Only the {@code Sweeper} calls it. */
     void erase(List<Position> letters) throws StorageFailure;
 
+    /** Frees the room of those letters' picks, for good. A file stores none. */
+    default void erasePicks(List<Position> letters) throws StorageFailure {}
+
     /** Takes those messages out of letters that stay, by their {@code seq}s. Hosts erase only whole letters. */
     default void eraseText(Map<Position, LongPredicate> messages) throws StorageFailure {}
 
@@ -74,7 +82,7 @@ public interface FactStore {
     /** The second at which the oldest stored letter's position began, or {@code Long.MAX_VALUE}. Empty unless all three hosts answer. */
     OptionalLong oldestLetter() throws StorageFailure;
 
-    /** Forgets letters by address and their erasures before that second, acks 8 days before it, and other facts 32 days before it. */
+    /** Forgets letters by address and their erasures before that second, acks and labels 8 days before it, and other facts 32 days before it. */
     void raiseFloor(long began) throws StorageFailure;
 
     /** Of a mailbox that is deleted: erases the picks and the keys that are done, unless a letter has come meanwhile. */

@@ -33,6 +33,9 @@ final class Facts {
     /** A copy's own name, or the one under which it is shown alone. */
     record Named(MessageName name, Key key) {}
 
+    /** A key that the pick of that letter names. */
+    record Picked(Position letter, Key key) {}
+
     private record Done(Key key, boolean isWritten) {}
 
     private record Skipped(long stream, long last, long first, boolean isWritten) {}
@@ -46,6 +49,9 @@ final class Facts {
 
     /** For each stream, the longest of its skips. */
     private final Table<MessageName> longestSkips;
+
+    /** Of the picks at the hosts that name all their letters' keys. An upgrade's may not. */
+    private final Table<Picked> picked;
 
     private final LabelUses labels;
     private final Inventory inventory;
@@ -71,6 +77,7 @@ final class Facts {
                 it -> List.of(it.stream, it.last, it.first, it.isWritten),
                 in -> new Skipped(in.number(), in.number(), in.number(), in.flag()));
         longestSkips = space.names();
+        picked = space.table(it -> List.of(it.letter, it.key), in -> new Picked(in.position(), in.key()));
         labels = new LabelUses(space);
         inventory = new Inventory(space);
     }
@@ -83,11 +90,19 @@ final class Facts {
         return inventory;
     }
 
+    Table<Picked> picked() {
+        return picked;
+    }
+
     /** @param isWritten for a pick, whether it is chosen */
     void learn(Fact fact, boolean isWritten) {
         switch (fact) {
             case Fact.Ack ack -> ack.entries().forEach(it -> learn(it, isWritten));
-            case Fact.Pick pick -> learn(pick, isWritten);
+            case Fact.Pick pick -> {
+                learn(pick, isWritten);
+                if (pick.ballot() > 0 || pick.letter().isMoved())
+                    pick.copies().forEach(it -> picked.add(new Picked(pick.letter(), it.key())));
+            }
             case Fact.Skip skip -> skip.ranges().forEach(it -> learn(skip.stream(), it, isWritten));
             case Fact.Label label -> labels.learn(label, isWritten);
             case Fact.Floor raised -> floor = Math.max(floor, raised.began());

@@ -162,7 +162,7 @@ public final class Ledger {
             return true;
         }
         if (ballot == 0 || picks > MAX_PICKS_PER_BALLOT) {
-            prepare();
+            var _ = prepare();
             return false;
         }
         var all = new ArrayList<Fact>(others);
@@ -174,9 +174,10 @@ public final class Ledger {
         return ballot != 0;
     }
 
-    private void prepare() throws StorageFailure {
+    /** Tries to outbid every other run. For one thread at a time, and not while one reads. */
+    public boolean prepare() throws StorageFailure {
         ballot = 0;
-        long known = Math.max(highestBallot, think(Facts::highestBallot));
+        long known = Math.max(Math.max(highestBallot, store.listedBallot()), think(Facts::highestBallot));
         long wanted = (known / BALLOT_STEP + 1) * BALLOT_STEP + random.nextInt(BALLOT_STEP);
         highestBallot = wanted; // It may be written even if this fails.
         long beganAt = think(Facts::beginListing);
@@ -184,6 +185,7 @@ public final class Ledger {
         change(it -> it.onListed(beganAt, false));
         if (highestBallot == wanted) ballot = wanted;
         picks = 0;
+        return ballot != 0;
     }
 
     private synchronized void learn(List<? extends Fact> some, boolean isWritten) {

@@ -31,6 +31,12 @@ public final class Sweeper {
     /** Hosts keep facts for so long behind the floor. */
     private static final long FACTS_AGE_SECONDS = Duration.ofDays(32).toSeconds();
 
+    /** {@link Ledger#prepare}, in turn with the run's reader. */
+    @FunctionalInterface
+    public interface Bidder {
+        boolean outbidAll() throws StorageFailure;
+    }
+
     private final Ledger ledger;
 
     /** Which listing began at each time at which the floor was due. */
@@ -80,6 +86,25 @@ public final class Sweeper {
         ledger.store().raiseFloor(floor);
         ledger.onWritten(List.of(new Fact.Floor(floor)));
         forgetWhatCameBefore(floor - FACTS_AGE_SECONDS);
+    }
+
+    /**
+     * Erases the picks whose keys are all done, since a start lists every pick. A listing is no snapshot, so one that is under way may
+     * miss both a pick and its done keys. Its reader is therefore outbid first, and lists again before it shows a keyed message.
+     *
+     * @param least fewer are left for a later call, since a round takes up to four round trips
+     */
+    public void erasePicks(int least, Bidder bidder) throws StorageFailure {
+        for (Position after = Position.START; ; ) {
+            var spent = new SpentPicks(after);
+            while (spent.letters.size() < ROUND && ledger.think(spent::weighNext)) {}
+            if (spent.letters.size() < least) return;
+            ledger.write(asFacts(List.of(), List.copyOf(spent.unwritten)));
+            if (!bidder.outbidAll()) return;
+            ledger.store().erasePicks(spent.letters);
+            ledger.change(facts -> spent.letters.forEach(facts.picked()::clear));
+            after = spent.last;
+        }
     }
 
     /**
@@ -144,6 +169,33 @@ public final class Sweeper {
             ledger.store().erase(round.letters.stream().map(Header::position).toList());
         ledger.change(facts -> round.letters.forEach(facts.inventory()::onErased));
         if (!round.parts.isEmpty()) ledger.store().eraseText(round.parts);
+    }
+
+    /** Some picks that can go, once those of their keys are written that are not known to be on two hosts. */
+    private static final class SpentPicks {
+        final List<Position> letters = new ArrayList<>();
+        final Set<Key> unwritten = new LinkedHashSet<>();
+        Position last;
+
+        SpentPicks(Position after) {
+            last = after;
+        }
+
+        /** False if no pick is left. */
+        boolean weighNext(Facts facts) {
+            Facts.Picked next = facts.picked().firstBeyond(last);
+            if (next == null) return false;
+            last = next.letter();
+            var keys = new ArrayList<Key>();
+            for (Facts.Picked it : facts.picked().with(last)) {
+                Key done = facts.doneAs(it.key(), false);
+                if (done == null) return true;
+                if (facts.doneAs(it.key(), true) == null) keys.add(done);
+            }
+            letters.add(last);
+            unwritten.addAll(keys);
+            return true;
+        }
     }
 
     /** What follows from the facts at some of the places that are due. It does no I/O. */

@@ -122,8 +122,8 @@ final class Table<R> {
 
     /** The first whose first field is above this. */
     @Nullable
-    R firstBeyond(long first) {
-        var found = new Scan(beyond(new long[] {id, first}), new long[] {id + 1});
+    R firstBeyond(Object first) {
+        var found = new Scan(beyond(row(List.of(first))), new long[] {id + 1});
         return found.hasNext() ? found.next() : null;
     }
 

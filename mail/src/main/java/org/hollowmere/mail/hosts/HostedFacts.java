@@ -55,6 +55,7 @@ final class HostedFacts {
     private final long writer = Platform.current().random().nextLong();
     private final AtomicLong count = new AtomicLong();
     private final AtomicLong restoredAt = new AtomicLong();
+    private final AtomicLong listedBallot = new AtomicLong();
     private final Turns starting = new Turns();
     private final Turns taking = new Turns();
 
@@ -105,6 +106,10 @@ final class HostedFacts {
     /** When a file that may have been a copy last moved here, or 0. */
     long restoredAt() {
         return restoredAt.get();
+    }
+
+    long listedBallot() {
+        return listedBallot.get();
     }
 
     /** Returns whether it has heard all that any host has. */
@@ -250,6 +255,7 @@ final class HostedFacts {
         Position at = item.name().position();
         if (item.name().section() == Section.MARKS) {
             if (item.name().equals(Marks.RESTORED)) restoredAt.accumulateAndGet(item.version(), Math::max);
+            if (item.name().equals(MailFormat.BALLOT)) listedBallot.accumulateAndGet(item.version(), Math::max);
             for (Fact fact : hidden.getOrDefault(at, List.of())) sink.take(fact);
             hidden.remove(at);
             marks.add(at);

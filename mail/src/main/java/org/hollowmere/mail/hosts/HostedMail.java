@@ -21,6 +21,7 @@ import org.hollowmere.mail.box.FactFormat;
 import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.Parcel;
 import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.box.Turns;
 import org.hollowmere.mail.facts.Fact;
@@ -173,6 +174,11 @@ public final class HostedMail implements MailStorage {
     }
 
     @Override
+    public long listedBallot() {
+        return facts.listedBallot();
+    }
+
+    @Override
     public long write(List<Fact> some) throws StorageFailure {
         return facts.write(some);
     }
@@ -199,6 +205,11 @@ public final class HostedMail implements MailStorage {
     }
 
     @Override
+    public void erasePicks(List<Position> positions) throws StorageFailure {
+        records.erase(positions.stream().map(it -> new Name(Section.PICKS, it)).toList());
+    }
+
+    @Override
     public void discard(List<Position> positions) throws StorageFailure {
         letters.erase(positions, false);
     }
@@ -215,7 +226,8 @@ public final class HostedMail implements MailStorage {
         var floors = new ArrayList<Entry>();
         floors.add(records.floor(RecordType.FLOOR_OF_TOMBSTONES, Section.PARCELS, began));
         for (Section section : FactFormat.SECTIONS) {
-            long behind = section == Section.ACKS ? HostedFacts.ACKS_BEHIND_SECONDS : FACTS_BEHIND_SECONDS;
+            boolean isBrief = section == Section.ACKS || section == Section.LABELS;
+            long behind = isBrief ? HostedFacts.ACKS_BEHIND_SECONDS : FACTS_BEHIND_SECONDS;
             floors.add(records.floor(RecordType.FLOOR, section, began - behind));
             if (section == Section.PICKS || section == Section.DONE)
                 floors.add(records.floor(RecordType.FLOOR_OF_TOMBSTONES, section, began - behind));

@@ -1,5 +1,6 @@
 package org.hollowmere.mail.facts;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -23,11 +24,18 @@ final class FakeHosts {
         final Set<Fact> facts = new LinkedHashSet<>();
         final NavigableMap<Position, StoredLetter> letters = new TreeMap<>();
         final Set<Position> erased = new HashSet<>();
+        final Set<Position> erasedPicks = new HashSet<>();
         long ballot;
+
+        void erasePicks(Collection<Position> letters) {
+            erasedPicks.addAll(letters);
+            facts.removeIf(it -> it instanceof Fact.Pick pick && erasedPicks.contains(pick.letter()));
+        }
 
         void keep(Fact fact) {
             if (fact instanceof Fact.Pick pick) {
                 ballot = Math.max(ballot, pick.ballot());
+                if (erasedPicks.contains(pick.letter())) return;
                 facts.removeIf(it -> it instanceof Fact.Pick old && isOver(pick, old));
                 if (facts.stream().anyMatch(it -> it instanceof Fact.Pick other && isOver(other, pick))) return;
             }
@@ -71,6 +79,7 @@ final class FakeHosts {
                 List.copyOf(from.facts).forEach(to::keep);
                 to.letters.putAll(from.letters);
                 to.erased.addAll(from.erased);
+                to.erasePicks(List.copyOf(from.erasedPicks));
             }
             to.letters.keySet().removeAll(to.erased);
         }
@@ -166,6 +175,11 @@ final class FakeHosts {
                 host.erased.addAll(letters);
                 letters.forEach(host.letters::remove);
             });
+        }
+
+        @Override
+        public void erasePicks(List<Position> letters) throws StorageFailure {
+            change(call(), host -> host.erasePicks(letters));
         }
 
         @Override

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Up to three runs read, acknowledge and sweep between each other's calls, while senders repeat keys, letters expire, writes fail and a
@@ -28,12 +28,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class RandomStoriesTest {
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void nothingIsLostAndWithoutALiarNothingIsRepeatedOrRenamed(boolean hasAnswers) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void nothingIsLostAndWithoutALiarNothingIsRepeatedOrRenamed(boolean hasAnswers, boolean erasesPicks) {
         long first = Long.getLong("facts.first", 1);
         var failures = new ArrayList<String>();
         for (long seed = first; seed < first + Long.getLong("facts.count", 2_000); seed++) {
-            var story = new Story(seed, hasAnswers);
+            var story = new Story(seed, hasAnswers, erasesPicks);
             try {
                 story.tell();
             } catch (AssertionError | StorageFailure e) {
@@ -65,11 +65,13 @@ class RandomStoriesTest {
         final Map<Reading, Set<String>> asked = new HashMap<>();
         final StringBuilder log = new StringBuilder();
         final boolean hasAnswers;
+        final boolean erasesPicks;
         final boolean takesWeeks;
         final int routers;
         int clock;
 
-        Story(long seed, boolean hasAnswers) {
+        Story(long seed, boolean hasAnswers, boolean erasesPicks) {
+            this.erasesPicks = erasesPicks;
             this.hasAnswers = hasAnswers;
             random = new Random(new SplittableRandom(seed).nextLong());
             hosts.hasLiar = random.nextInt(3) == 0;
@@ -123,7 +125,7 @@ class RandomStoriesTest {
                     if (hasAnswers && random.nextInt(4) == 0) answer(run);
                     else if (what < 12) read(run);
                     else if (what < 15) acknowledge(run);
-                    else if (what < 17) run.sweeper.sweep(random.nextBoolean());
+                    else if (what < 17) sweep(run);
                     else if (what == 17) reconnect(run);
                     else if (what == 18) runs.set(which, started());
                     else run.view.unheard = random.nextInt(-1, 3);
@@ -132,6 +134,11 @@ class RandomStoriesTest {
                 }
                 busy.remove(run);
             }
+        }
+
+        void sweep(Run run) throws StorageFailure {
+            run.sweeper.sweep(random.nextBoolean());
+            if (erasesPicks) run.sweeper.erasePicks(1, run.ledger::prepare);
         }
 
         /** A sender repeats a key for seven days at most, and a stream of a drop is idle no longer. */
