@@ -476,10 +476,12 @@ final class MailModel {
     /** Of a keyed message that is unacknowledged, and that a connection has not been shown in any copy. */
     private boolean mayBeOvertaken(Copy copy) {
         Mail mail = copy.mail;
-        boolean isPassed =
-                acks.stream().flatMap(it -> it.upTo.copy.before().stream()).anyMatch(it -> it.mail == mail);
-        // Beside a liar, an ack that has only passed a resend can look like the message's own.
-        if (excuses.contains(Excuse.LIAR) && isPassed && !mail.showings.isEmpty()) return true;
+        // The reader has acknowledged something behind it. Beside a liar, an ack that has passed another copy can look
+        // like the message's own.
+        boolean isPassed = acks.stream()
+                .flatMap(it -> it.upTo.copy.before().stream())
+                .anyMatch(it -> it == copy || (it.mail == mail && excuses.contains(Excuse.LIAR)));
+        if (isPassed && !mail.showings.isEmpty()) return true;
         // An earlier release kept no trace of a resend.
         boolean mayBeUnstored = (isOfEarlierRelease || copy.sentAt <= upgradedAt) && mail.copies.getFirst() != copy;
         return mayBeUnstored || hasExpired(copy) || copy.isInCycle();
