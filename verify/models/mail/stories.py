@@ -248,6 +248,19 @@ def picks_wait_for_each_other() -> None:
     s.expect(2)
 
 
+def a_copy_shown_alone_gives_its_name_to_the_others() -> None:
+    s = Story()
+    s.post("one", "k")
+    s.post("other", "k")
+    client, letter = Client(s, 0), s.streams["other"].letters[0]
+    name = f"key-{letter.stream}-0"
+    body = (letter.id, letter.stream, True, ((0, "k", name),))
+    s.start(client, client.call({("pick", *letter.id[1:]): ((0, 0, 1), body)}))
+    s.judge.names["k"] = (name, 0)
+    s.settle()
+    s.expect(1)
+
+
 def a_pick_is_erased_during_a_listing() -> None:
     """One host answers before the key is done, and the other once it has copied the pick's tombstone and no more."""
     s = Story()
@@ -277,6 +290,7 @@ def a_pick_is_erased_during_a_listing() -> None:
 
 STORIES = [
     a_pick_is_erased_during_a_listing,
+    a_copy_shown_alone_gives_its_name_to_the_others,
     picks_wait_for_each_other,
     an_id_needs_no_third_host,
     a_key_outlives_its_letter,

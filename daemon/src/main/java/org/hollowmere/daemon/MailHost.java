@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.hollowmere.daemon.health.HostHealth;
-import org.hollowmere.mail.hosts.MailPolicy;
+import org.hollowmere.mail.server.MailPolicy;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Worker;
 import org.hollowmere.node.store.DataDirectory;

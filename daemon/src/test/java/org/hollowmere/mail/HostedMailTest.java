@@ -46,12 +46,10 @@ import org.hollowmere.daemon.fixture.LoneRouter;
 import org.hollowmere.mail.box.Background;
 import org.hollowmere.mail.box.FactFormat;
 import org.hollowmere.mail.box.FileMail;
-import org.hollowmere.mail.box.Import;
 import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
 import org.hollowmere.mail.box.Records;
-import org.hollowmere.mail.box.Stamp;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.Acks;
@@ -61,12 +59,15 @@ import org.hollowmere.mail.facts.LetterFeed;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.file.Import;
+import org.hollowmere.mail.file.Scratch;
+import org.hollowmere.mail.file.Stamp;
 import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.MailFormat;
-import org.hollowmere.mail.hosts.MailPolicy;
 import org.hollowmere.mail.hosts.Move;
 import org.hollowmere.mail.hosts.Revocation;
 import org.hollowmere.mail.hosts.Token;
+import org.hollowmere.mail.server.MailPolicy;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.store.FakeGroup;
 import org.hollowmere.store.FakeTransports;
@@ -131,7 +132,7 @@ class HostedMailTest extends MailStories {
                 network.timeouts.straggler(),
                 network.timeouts.response(),
                 network.timeouts.outage());
-        store = new MailStore(open());
+        store = new MailStore(open(), Scratch::new);
     }
 
     @AfterEach
@@ -305,7 +306,7 @@ class HostedMailTest extends MailStories {
     @Test
     void mailThatAnUnnoticedRouterConfirmsBeforeItIsDueIsShown() throws Exception {
         for (int seq = 0; seq < 4; seq++) store(stored("a", seq, "x".repeat(20_000)));
-        try (var next = new MailStore(open())) {
+        try (var next = new MailStore(open(), Scratch::new)) {
             MailStore.Pass pass = next.newPass(0);
             while (!pass.read(start).isEmpty()) {}
             assertThat(storeAt(MINUTE, stored(INCOMING, 0, "confirmed"))).containsExactly(SAFE);
@@ -323,7 +324,7 @@ class HostedMailTest extends MailStories {
     void aWaitingReaderIsShownWhatAnotherRunStoresInItsFirstMinute(@TempDir Path data) throws Exception {
         var reader = new FakeReader();
         try (Daemon daemon = LoneRouter.start(data);
-                var next = new MailStore(open())) {
+                var next = new MailStore(open(), Scratch::new)) {
             assertThat(Mail.texts(next)).isEmpty();
             assertThat(storeAt(HOUR, stored("a", 0, "in time"))).containsExactly(SAFE);
             Mailbox mailbox = Mail.online(daemon.loop(), daemon.directory(), "box", next);
@@ -360,12 +361,14 @@ class HostedMailTest extends MailStories {
         store(stored("a", 0, big));
         Seed otherKeys = Seed.generate(new SecureRandom());
 
-        try (var other = new MailStore(open(otherKeys, Token.issue(group.root, firstHosts, "tenant", QUOTA)))) {
+        try (var other =
+                new MailStore(open(otherKeys, Token.issue(group.root, firstHosts, "tenant", QUOTA)), Scratch::new)) {
             assertThat(Mail.texts(other)).isEmpty();
             assertThat(other.store(List.of(stored("a", 0, big)), start, _ -> {}))
                     .containsExactly(OVER_QUOTA);
         }
-        try (var other = new MailStore(open(otherKeys, Token.issue(group.root, firstHosts, "another", QUOTA)))) {
+        try (var other =
+                new MailStore(open(otherKeys, Token.issue(group.root, firstHosts, "another", QUOTA)), Scratch::new)) {
             assertThat(other.store(List.of(stored("a", 0, big)), start, _ -> {}))
                     .containsExactly(SAFE);
         }
@@ -419,7 +422,7 @@ class HostedMailTest extends MailStories {
         MailStore.Pass pass = store.newPass(0);
         store(stored("a", 0, "here"));
         assertThat(pass.read(start)).hasSize(1);
-        try (var twin = new MailStore(open())) {
+        try (var twin = new MailStore(open(), Scratch::new)) {
             assertThat(twin.store(List.of(stored(INCOMING, 0, "there")), start - MINUTE / 2, _ -> {}))
                     .containsExactly(SAFE);
         }
@@ -443,7 +446,7 @@ class HostedMailTest extends MailStories {
         var verdicts = CompletableFuture.supplyAsync(() -> storeAt(HOUR, file), Thread::startVirtualThread);
         isWriting.join();
         for (int other = 2; other < 6; other++) storeAt(HOUR, stored(StreamLabels.of(other), 0, "x".repeat(7000)));
-        try (var twin = new MailStore(open())) {
+        try (var twin = new MailStore(open(), Scratch::new)) {
             MailStore.Pass pass = twin.newPass(0);
             var shown = new ArrayList<>(pass.read(start));
             released.complete(true);
@@ -464,7 +467,7 @@ class HostedMailTest extends MailStories {
 
     @Test
     void twoRoutersDoNotEachEraseTheOthersCopyOfAMessage() throws Exception {
-        try (var twin = new MailStore(open())) {
+        try (var twin = new MailStore(open(), Scratch::new)) {
             for (MailStore run : List.of(store, twin)) run.warmUp();
             for (MailStore run : List.of(store, twin))
                 assertThat(run.store(List.of(keyed(1, "precious")), start + MINUTE, _ -> {}))
@@ -484,7 +487,7 @@ class HostedMailTest extends MailStories {
 
     @Test
     void aCopyThatAnotherRouterHidIsNotShownAfterItsOwnReadersAck() throws Exception {
-        try (var twin = new MailStore(open())) {
+        try (var twin = new MailStore(open(), Scratch::new)) {
             twin.warmUp();
             store(Mail.withKey(stored(INCOMING, 0, "read"), "key"), stored(INCOMING, 1, "read too"));
             assertThat(texts()).hasSize(2);
@@ -501,7 +504,7 @@ class HostedMailTest extends MailStories {
     void aNewReaderIsNotShownWhatWasAcknowledgedAtAnUnnoticedRouter(@TempDir Path data) throws Exception {
         store(stored(INCOMING, 0, "read"), stored(StreamLabels.of(2), 0, "unread"));
         assertThat(texts()).hasSize(2);
-        try (var twin = new MailStore(open())) {
+        try (var twin = new MailStore(open(), Scratch::new)) {
             Mail.ack(twin, Map.of(INCOMING, 0L), start);
         }
         var reader = new FakeReader();
@@ -517,7 +520,7 @@ class HostedMailTest extends MailStories {
     @Test
     void anAckFindsWhatAnotherRouterHasStoredSinceThisOneLooked() throws Exception {
         store.warmUp();
-        try (var twin = new MailStore(open())) {
+        try (var twin = new MailStore(open(), Scratch::new)) {
             assertThat(twin.store(List.of(stored(INCOMING, 0, "read")), start, _ -> {}))
                     .containsExactly(SAFE);
         }
@@ -531,7 +534,7 @@ class HostedMailTest extends MailStories {
     void anAckThatIsSentAgainDoesNotNameAnotherRoutersStream() throws Exception {
         storeAt(MINUTE, stored(1L, 0, "own"));
         readAndRemove("1", 0);
-        try (var twin = new MailStore(open())) {
+        try (var twin = new MailStore(open(), Scratch::new)) {
             twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
         }
 
@@ -546,7 +549,7 @@ class HostedMailTest extends MailStories {
         storeAt(MINUTE, stored(1L, 0, "own"));
         MailStore.Pass asker = store.newPass(0);
         assertThat(Mail.read(asker)).hasSize(1);
-        try (var twin = new MailStore(open())) {
+        try (var twin = new MailStore(open(), Scratch::new)) {
             twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
         }
         store.acknowledge(List.of(new MailStore.Ack(asker, "1", 0)), start);
@@ -561,7 +564,7 @@ class HostedMailTest extends MailStories {
     void norOneThatWasStoredAfterTheFirstAck() throws Exception {
         storeAt(MINUTE, stored(1L, 0, "own"));
         readAndRemove("1", 0);
-        try (var twin = new MailStore(open())) {
+        try (var twin = new MailStore(open(), Scratch::new)) {
             twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
         }
         reopen();
@@ -589,7 +592,7 @@ class HostedMailTest extends MailStories {
         freezeDuringTheNextWrite();
         assertThat(storeAt(MINUTE, Mail.forReader(1, late(stored(1L, 0, "late")))))
                 .containsExactly(LATE);
-        try (var twin = new MailStore(open())) {
+        try (var twin = new MailStore(open(), Scratch::new)) {
             assertThat(Mail.read(twin)).map(it -> it.message().label()).containsExactly(1L);
         }
         assertThat(storeAt(MINUTE, Mail.forReader(2, stored(1L, 0, "for the next reader"))))
@@ -604,7 +607,7 @@ class HostedMailTest extends MailStories {
     @Test
     void anAckUnderAReadersLabelCountsIfOnlyAnotherRouterHasShownTheMessage() throws Exception {
         storeAt(MINUTE, stored(1L, 0, "read"));
-        try (var twin = new MailStore(open())) {
+        try (var twin = new MailStore(open(), Scratch::new)) {
             assertThat(Mail.read(twin)).map(it -> it.message().label()).containsExactly(1L);
         }
 
@@ -618,14 +621,14 @@ class HostedMailTest extends MailStories {
         var directory = new DataDirectory(here);
         var files = new MailFiles(directory, QUOTA, new MailConverter(), _ -> {});
         Token token = Token.issue(group.root, firstHosts, "tenant", quota);
-        try (var hosted = new MailStore(moveWith(files, token))) {
+        try (var hosted = new MailStore(moveWith(files, token), Scratch::new)) {
             hosted.store(List.of(stored("a", 0, "hosted")), start, _ -> {});
         }
         revoke();
         awaitSameRecords();
         Mail.put(directory.mailFile("box"), stored("b", 0, "in the backup"));
 
-        try (var hosted = new MailStore(moveWith(files, token))) {
+        try (var hosted = new MailStore(moveWith(files, token), Scratch::new)) {
             assertThat(Mail.texts(hosted)).containsExactly("hosted");
         }
         assertThat(files.plan("box", Placement.AS_BEFORE).token()).isNotNull();
@@ -654,7 +657,7 @@ class HostedMailTest extends MailStories {
     void anAckSparesAnotherRoutersStreamWithTheSameLabel() throws Exception {
         MailStore.Pass pass = store.newPass(0);
         assertThat(Mail.readersLabels(store)).isEmpty();
-        try (var twin = new MailStore(open())) {
+        try (var twin = new MailStore(open(), Scratch::new)) {
             twin.store(List.of(stored(1L, 0, "for the other reader")), start + MINUTE, _ -> {});
         }
         storeAt(MINUTE, stored(1L, 0, "own"), stored(1L, 1, "own too"));
@@ -679,7 +682,7 @@ class HostedMailTest extends MailStories {
         var directory = new DataDirectory(here);
         var files = new MailFiles(directory, 4 * QUOTA, new MailConverter(), _ -> {});
         String big = "x".repeat(QUOTA * 2 / 3);
-        try (var old = new MailStore(files.openOneCopy(files.plan("box", Placement.ONE_COPY)))) {
+        try (var old = new MailStore(files.openOneCopy(files.plan("box", Placement.ONE_COPY)), Scratch::new)) {
             old.store(
                     List.of(
                             stored("a", 0, "read"),
@@ -718,13 +721,14 @@ class HostedMailTest extends MailStories {
                     .as("what uses the quota")
                     .isEmpty();
         }
-        try (var old = new MailStore(files.openOneCopy(plan))) {
+        try (var old = new MailStore(files.openOneCopy(plan), Scratch::new)) {
             assertThat(Mail.texts(old)).hasSize(6);
             Mail.ack(old, Map.of("a", 0L, "b", 0L, "c", 1L), start);
             if (why.endsWith("deleted")) Mail.ack(old, Map.of("b", 1L, "c", 2L), start);
         }
         if (why.endsWith("deleted")) files.delete("box");
-        try (var moved = new MailStore(moveWith(files, Token.issue(group.root, firstHosts, "another", quota)))) {
+        try (var moved =
+                new MailStore(moveWith(files, Token.issue(group.root, firstHosts, "another", quota)), Scratch::new)) {
             assertThat(Mail.texts(moved)).isEqualTo(why.endsWith("deleted") ? List.of() : List.of("unread", "last"));
         }
     }
@@ -812,7 +816,7 @@ class HostedMailTest extends MailStories {
         freezeDuringTheNextWrite();
         assertThat(store(late(keyed(1, "late")))).containsExactly(LATE);
         awaitSameRecords();
-        try (var successor = new MailStore(open())) {
+        try (var successor = new MailStore(open(), Scratch::new)) {
             assertThat(successor.store(List.of(keyed(1, "sent again")), start + MINUTE, _ -> {}))
                     .containsExactly(SAFE);
             assertThat(Mail.texts(successor)).hasSize(1);
@@ -869,7 +873,7 @@ class HostedMailTest extends MailStories {
         Mail.put(here.resolve("box.db"), stored(INCOMING, 0, "unread"));
 
         try (MailStore old = Mail.open(here.resolve("box.db"))) {
-            assertThat(new Move(mailOf(old), hosted()).run(() -> store.raiseFloor(start)))
+            assertThat(new Move(mailOf(old), hosted(), Scratch::new).run(() -> store.raiseFloor(start)))
                     .isEmpty();
         }
 
@@ -886,12 +890,12 @@ class HostedMailTest extends MailStories {
         try (MailStore old = Mail.open(here.resolve("box.db"));
                 HostedMail mover = open()) {
             Mail.ack(old, Map.of(INCOMING, 0L), start);
-            assertThatThrownBy(() -> new Move(mailOf(old), mover).run(HostedMailTest::crash))
+            assertThatThrownBy(() -> new Move(mailOf(old), mover, Scratch::new).run(HostedMailTest::crash))
                     .isInstanceOf(StorageFailure.class);
             MailStore.Pass pass = store.newPass(0);
             assertThat(pass.read(start)).isEmpty();
 
-            assertThat(new Move(mailOf(old), mover).run(() -> {})).isEmpty();
+            assertThat(new Move(mailOf(old), mover, Scratch::new).run(() -> {})).isEmpty();
 
             pass.reading().poll();
             assertThat(Mail.read(pass)).map(it -> it.message().seq()).containsExactly(1L);
@@ -902,7 +906,7 @@ class HostedMailTest extends MailStories {
     void aMoveThatIsHeldUpForDaysBeginsAgainAndBringsEachMessageOnce(@TempDir Path here) throws Exception {
         Mail.put(here.resolve("box.db"), stored(INCOMING, 0, "x".repeat(QUOTA * 2 / 3)));
         try (MailStore old = Mail.open(here.resolve("box.db"))) {
-            assertThatThrownBy(() -> new Move(mailOf(old), hosted()).run(HostedMailTest::crash))
+            assertThatThrownBy(() -> new Move(mailOf(old), hosted(), Scratch::new).run(HostedMailTest::crash))
                     .isInstanceOf(StorageFailure.class);
             awaitSameRecords();
             network.daysAhead = 3;
@@ -942,7 +946,8 @@ class HostedMailTest extends MailStories {
                         if (!arguments[1].equals(Position.START)) throw StorageFailure.offline();
                         return new Storage.Page(page.items().subList(0, 1), true);
                     });
-            assertThatThrownBy(() -> new Move(new FileMail(firstPageOnly, new MailConverter()), hosted()).run(() -> {}))
+            assertThatThrownBy(() -> new Move(new FileMail(firstPageOnly, new MailConverter()), hosted(), Scratch::new)
+                            .run(() -> {}))
                     .isInstanceOf(StorageFailure.class);
 
             move(old);
@@ -958,7 +963,7 @@ class HostedMailTest extends MailStories {
         removeAll(0);
         var isErasing = new CompletableFuture<Boolean>();
         var released = new CompletableFuture<Boolean>();
-        try (var deleting = new MailStore(open())) {
+        try (var deleting = new MailStore(open(), Scratch::new)) {
             network.tap = (from, _, request) -> {
                 if (!from.equals(caller) || !writes(request, Entry::isTombstone)) return;
                 isErasing.complete(true);
@@ -999,7 +1004,7 @@ class HostedMailTest extends MailStories {
                             .toList());
         });
 
-        try (var reader = new MailStore(lacking)) {
+        try (var reader = new MailStore(lacking, Scratch::new)) {
             assertThat(Mail.texts(reader)).containsExactly("of an earlier run", "begins an epoch", "m0", "m1");
         }
     }
@@ -1232,7 +1237,7 @@ class HostedMailTest extends MailStories {
         };
         var receipts = new LinkedBlockingQueue<>();
         try (Daemon daemon = LoneRouter.start(data);
-                var slow = new MailStore(congested)) {
+                var slow = new MailStore(congested, Scratch::new)) {
             Mailbox mailbox = Mail.online(daemon.loop(), daemon.directory(), "box", slow);
             daemon.loop().execute(() -> {
                 var stream = Mail.streamFromAPeer(receipts);
@@ -1328,7 +1333,7 @@ class HostedMailTest extends MailStories {
         assertThat(store(stored("c", 0, "refused"))).containsExactly(MailStore.Verdict.REVOKED);
         readAndRemove("a", 0);
         store.close();
-        store = new MailStore(open(keys, Token.issue(group.root, firstHosts, "another", QUOTA)));
+        store = new MailStore(open(keys, Token.issue(group.root, firstHosts, "another", QUOTA)), Scratch::new);
         assertThat(storeAt(5_000, stored("d", 0, "new"))).containsExactly(SAFE);
         assertThat(texts()).containsExactly("unread", "new");
     }
@@ -1404,7 +1409,7 @@ class HostedMailTest extends MailStories {
     }
 
     private void move(MailStore old) throws Exception {
-        assertThat(new Move(mailOf(old), hosted()).run(() -> {})).isEmpty();
+        assertThat(new Move(mailOf(old), hosted(), Scratch::new).run(() -> {})).isEmpty();
     }
 
     private HostedMail hosted() {

@@ -15,14 +15,15 @@ import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.Placement.Unsuitable;
-import org.hollowmere.mail.box.Converter;
 import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.MailStorage;
-import org.hollowmere.mail.box.OneCopyStorage;
-import org.hollowmere.mail.box.SpoolingStorage;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
+import org.hollowmere.mail.file.FileConverter;
+import org.hollowmere.mail.file.OneCopyStorage;
+import org.hollowmere.mail.file.Scratch;
+import org.hollowmere.mail.file.SpoolingStorage;
 import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.Move;
 import org.hollowmere.mail.hosts.Token;
@@ -49,7 +50,7 @@ final class MailFiles {
 
     private final DataDirectory directory;
     private final long quotaBytes;
-    private final Converter converter;
+    private final FileConverter converter;
 
     /** The mailboxes whose file has been there since the router started. */
     private final Set<String> hadAFile = ConcurrentHashMap.newKeySet();
@@ -60,7 +61,7 @@ final class MailFiles {
     private final Consumer<String> onUnsaved;
 
     /** @param onUnsaved is told, on any thread, of a name that needs {@link #saveAgain} */
-    MailFiles(DataDirectory directory, long quotaBytes, Converter converter, Consumer<String> onUnsaved) {
+    MailFiles(DataDirectory directory, long quotaBytes, FileConverter converter, Consumer<String> onUnsaved) {
         this.converter = converter;
         this.onUnsaved = onUnsaved;
         this.directory = directory;
@@ -223,7 +224,7 @@ final class MailFiles {
         String name = plan.name();
         boolean isBackup = Files.exists(directory.hostsFile(name)) && !directory.isMarkedAsMailbox(name);
         try (Storage here = SpoolingStorage.withLeftSpool(directory.mailFile(name), openOneCopy(name))) {
-            var move = new Move(new FileMail(here, converter), hosted);
+            var move = new Move(new FileMail(here, converter), hosted, Scratch::new);
             StorageFailure refusal = move.run(() -> freeze(plan, token)).orElse(null);
             if (refusal != null && !isBackup && !move.hasEnded()) throw keepOneCopy(name, refusal);
             if (refusal != null) setAside(name, refusal);

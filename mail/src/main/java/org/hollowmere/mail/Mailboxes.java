@@ -15,11 +15,12 @@ import java.util.function.Consumer;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.mail.MailFiles.Plan;
-import org.hollowmere.mail.box.Converter;
 import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
+import org.hollowmere.mail.file.FileConverter;
+import org.hollowmere.mail.file.Scratch;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.mail.send.Callers;
 import org.hollowmere.node.Budget;
@@ -74,7 +75,7 @@ public final class Mailboxes {
     private long nextWarning = Long.MIN_VALUE;
 
     public Mailboxes(
-            RouterLoop router, DataDirectory directory, long quotaBytes, Budget unsynced, Converter converter) {
+            RouterLoop router, DataDirectory directory, long quotaBytes, Budget unsynced, FileConverter converter) {
         this(
                 new MailLoop.OfRouter(router),
                 new Worker("mail-planner", router),
@@ -92,7 +93,7 @@ public final class Mailboxes {
             DataDirectory directory,
             long quotaBytes,
             Budget unsynced,
-            Converter converter) {
+            FileConverter converter) {
         this.unsynced = unsynced;
         this.loop = loop;
         this.directory = directory;
@@ -303,7 +304,7 @@ public final class Mailboxes {
             MailStorage storage = token == null || caller == null
                     ? files.openOneCopy(plan)
                     : files.openHosted(plan, token, caller.network(), caller.hangUp());
-            var store = new MailStore(storage);
+            var store = new MailStore(storage, Scratch::new);
             openStores.add(store);
             return store;
         };

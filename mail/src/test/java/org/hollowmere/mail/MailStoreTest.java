@@ -33,7 +33,6 @@ import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
-import org.hollowmere.mail.box.OneCopyStorage;
 import org.hollowmere.mail.box.Records;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.facts.Acks;
@@ -41,6 +40,8 @@ import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.file.OneCopyStorage;
+import org.hollowmere.mail.file.Scratch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,7 +58,7 @@ class MailStoreTest extends MailStories {
     @BeforeEach
     void openIn(@TempDir Path root) throws Exception {
         file = root.resolve("an odd name?#%").resolve("tips.db");
-        store = new MailStore(open());
+        store = new MailStore(open(), Scratch::new);
     }
 
     @Override
@@ -678,8 +679,10 @@ class MailStoreTest extends MailStories {
             }
             return method.invoke(storage, arguments);
         };
-        store = new MailStore((MailStorage)
-                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {MailStorage.class}, slowToWarmUp));
+        store = new MailStore(
+                (MailStorage) Proxy.newProxyInstance(
+                        getClass().getClassLoader(), new Class<?>[] {MailStorage.class}, slowToWarmUp),
+                Scratch::new);
         var warming = new FutureTask<>(() -> {
             store.warmUp();
             return true;

@@ -16,10 +16,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.mail.box.Continuity;
 import org.hollowmere.mail.box.MailStore;
-import org.hollowmere.mail.box.OneCopyStorage;
-import org.hollowmere.mail.box.SpoolingStorage;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.file.OneCopyStorage;
+import org.hollowmere.mail.file.Scratch;
+import org.hollowmere.mail.file.SpoolingStorage;
 import org.hollowmere.node.store.DataDirectory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -171,7 +172,7 @@ class SpoolTest {
 
     private List<String> textsAfterARestart() throws Exception {
         var files = new MailFiles(directory, QUOTA, new NothingOld(), _ -> {});
-        try (var store = new MailStore(files.openOneCopy(files.plan("box", Placement.AS_BEFORE)))) {
+        try (var store = new MailStore(files.openOneCopy(files.plan("box", Placement.AS_BEFORE)), Scratch::new)) {
             return Mail.texts(store);
         }
     }

@@ -7,7 +7,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.hollowmere.mail.box.OneCopyStorage;
+import org.hollowmere.mail.file.OneCopyStorage;
 import org.hollowmere.store.platform.Disk;
 import org.hollowmere.store.platform.Platform;
 

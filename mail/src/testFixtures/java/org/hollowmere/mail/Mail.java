@@ -26,12 +26,13 @@ import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
 import org.hollowmere.mail.box.MailStore.Shown;
-import org.hollowmere.mail.box.OneCopyStorage;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.file.OneCopyStorage;
+import org.hollowmere.mail.file.Scratch;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.RouterLoop;
@@ -52,7 +53,7 @@ final class Mail {
     }
 
     static MailStore open(Storage file) {
-        return new MailStore(new FileMail(file, new NothingOld()));
+        return new MailStore(new FileMail(file, new NothingOld()), Scratch::new);
     }
 
     static Mailbox online(RouterLoop loop, DataDirectory directory, String name, MailStore store) throws Exception {

@@ -33,6 +33,7 @@ import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.file.Scratch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -407,7 +408,7 @@ abstract class MailStories {
     void reopen() throws Exception {
         store.close();
         start += 1000;
-        store = new MailStore(open());
+        store = new MailStore(open(), Scratch::new);
     }
 
     List<Verdict> store(Arrival... arrivals) {

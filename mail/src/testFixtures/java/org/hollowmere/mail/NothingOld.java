@@ -1,14 +1,14 @@
 package org.hollowmere.mail;
 
 import java.nio.file.Path;
-import org.hollowmere.mail.box.Converter;
-import org.hollowmere.mail.box.OneCopyStorage;
 import org.hollowmere.mail.box.Records;
 import org.hollowmere.mail.facts.FactStore;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.file.FileConverter;
+import org.hollowmere.mail.file.OneCopyStorage;
 
 /** For files that this release has made. */
-final class NothingOld implements Converter {
+final class NothingOld implements FileConverter {
     @Override
     public void convertFile(Path file) {}
 

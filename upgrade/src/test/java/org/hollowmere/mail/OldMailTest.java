@@ -24,6 +24,7 @@ import org.hollowmere.mail.box.MailStore.Shown;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.file.Scratch;
 import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.testing.Tools;
@@ -232,7 +233,7 @@ class OldMailTest {
         }
         var files = new MailFiles(data, Mail.QUOTA, new MailConverter(), _ -> {});
 
-        try (var store = new MailStore(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
+        try (var store = new MailStore(files.openOneCopy(files.plan("box", new Placement.Salvage())), Scratch::new)) {
             assertThat(Mail.texts(store))
                     .containsSubsequence("first", "", "answer to question", "answer to 7")
                     .doesNotHaveDuplicates()
@@ -259,7 +260,7 @@ class OldMailTest {
         change("UPDATE letters SET checksum = 0 WHERE seq = 3");
         var files = new MailFiles(data, Mail.QUOTA, new MailConverter(), _ -> {});
 
-        try (var store = new MailStore(files.openOneCopy(files.plan("box", new Placement.Salvage())))) {
+        try (var store = new MailStore(files.openOneCopy(files.plan("box", new Placement.Salvage())), Scratch::new)) {
             store.store(List.of(again("c")), madeAt, _ -> {});
             assertThat(Mail.texts(store)).containsExactly("first", "", "answer to question", "answer to 7", "c");
         }

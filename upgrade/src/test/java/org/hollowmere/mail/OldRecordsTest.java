@@ -16,19 +16,20 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.mail.box.Converter;
 import org.hollowmere.mail.box.FileMail;
-import org.hollowmere.mail.box.Import;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
 import org.hollowmere.mail.box.MailStore.Shown;
-import org.hollowmere.mail.box.OneCopyStorage;
 import org.hollowmere.mail.box.Parcel;
-import org.hollowmere.mail.box.Stamp;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.file.Import;
+import org.hollowmere.mail.file.OneCopyStorage;
+import org.hollowmere.mail.file.Scratch;
+import org.hollowmere.mail.file.Stamp;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.testing.Tools;
 import org.hollowmere.upgrade.mail.MailConverter;
@@ -150,6 +151,6 @@ class OldRecordsTest {
     }
 
     private static MailStore convert(Storage file) {
-        return new MailStore(new FileMail(file, new MailConverter()));
+        return new MailStore(new FileMail(file, new MailConverter()), Scratch::new);
     }
 }

@@ -11,7 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.hollowmere.client.Json;
-import org.hollowmere.mail.hosts.GroupFolder;
+import org.hollowmere.mail.server.GroupFolder;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.store.client.Assurance;

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.hollowmere.core.router.RouterConfig;
-import org.hollowmere.mail.hosts.GroupFolder;
+import org.hollowmere.mail.server.GroupFolder;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.node.store.PrivateFiles;

@@ -28,6 +28,7 @@ import org.hollowmere.mail.drop.Letter;
 import org.hollowmere.mail.drop.Postage;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.file.Scratch;
 import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.Revocation;
 import org.hollowmere.mail.hosts.Token;
@@ -720,8 +721,10 @@ class DropStoriesTest {
     }
 
     private static MailStore anotherRun(World world, Owner of) {
-        return new MailStore(new HostedMail(
-                world.client().network(), () -> {}, of.keys, world.token(QUOTA), new MailConverter(), _ -> {}));
+        return new MailStore(
+                new HostedMail(
+                        world.client().network(), () -> {}, of.keys, world.token(QUOTA), new MailConverter(), _ -> {}),
+                Scratch::new);
     }
 
     /** All that a new connection to that run is shown. */

@@ -27,6 +27,7 @@ import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StoredLetter;
 import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.file.Scratch;
 import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.store.wire.Suite;
@@ -240,7 +241,7 @@ class HostedStorageTest {
                 run.mail.write(List.of(new Fact.Done(done.subList(from, from + 4000))));
             world.sleep(120);
             world.skipDays(3);
-            new MailStore(unlisted(world, world.newMachine())).raiseFloor(world.now());
+            new MailStore(unlisted(world, world.newMachine()), Scratch::new).raiseFloor(world.now());
 
             assertThat(run.millisOf(() -> new Run(world))).isLessThan(40_000);
         });
@@ -281,7 +282,7 @@ class HostedStorageTest {
             run.mail.write(List.of(needed, new Fact.Done(List.of(read.key()))));
             world.hosts.getLast().machine.kill();
 
-            new MailStore(unlisted(world, world.newMachine())).raiseFloor(world.now());
+            new MailStore(unlisted(world, world.newMachine()), Scratch::new).raiseFloor(world.now());
 
             var next = new Run(world);
             assertThat(next.facts).filteredOn(Fact.Pick.class::isInstance).containsExactly(needed);

@@ -22,6 +22,7 @@ import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.file.Scratch;
 import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.Revocation;
 import org.hollowmere.mail.hosts.Token;
@@ -136,7 +137,8 @@ class MailboxStoriesTest {
                     new byte[0],
                     new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now));
             try (var run = new MailStore(
-                    new HostedMail(world.client().network(), () -> {}, keys, token, new MailConverter(), _ -> {}))) {
+                    new HostedMail(world.client().network(), () -> {}, keys, token, new MailConverter(), _ -> {}),
+                    Scratch::new)) {
                 assertThat(run.store(List.of(first), world.now() + 3_600_000, _ -> {}))
                         .containsExactly(MailStore.Verdict.SAFE);
             }
@@ -475,7 +477,10 @@ class MailboxStoriesTest {
             first.ack(old);
             world.sleep(30);
             first.machine.kill();
-            new MailStore(new HostedMail(world.client().network(), () -> {}, keys, token, new MailConverter(), _ -> {}))
+            new MailStore(
+                            new HostedMail(
+                                    world.client().network(), () -> {}, keys, token, new MailConverter(), _ -> {}),
+                            Scratch::new)
                     .raiseFloor(world.now());
             store(answerAt(opened()), "new answer", "");
 
@@ -905,7 +910,7 @@ class MailboxStoriesTest {
         SimProcess process = other.launch();
         var hosts = new HostedMail(world.join(process), () -> {}, keys, token, new MailConverter(), _ -> {});
         World.spawn(process, () -> {
-            var _ = catchThrowable(() -> new MailStore(hosts).raiseFloor(world.now()));
+            var _ = catchThrowable(() -> new MailStore(hosts, Scratch::new).raiseFloor(world.now()));
         });
         world.sleep(0.9 * rounds - 0.45);
         other.setPaused(true);

@@ -19,6 +19,7 @@ import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.file.Scratch;
 import org.hollowmere.mail.hosts.HostedDrop;
 import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.Token;
@@ -70,7 +71,7 @@ final class Owner {
         SimProcess process = machine.launch();
         var storage = new HostedMail(world.join(process), () -> {}, keys, token, new MailConverter(), _ -> {});
         drop = storage.drop().orElseThrow();
-        store = new MailStore(world.hasNoRoomForFacts ? refusingFacts(storage) : storage);
+        store = new MailStore(world.hasNoRoomForFacts ? refusingFacts(storage) : storage, Scratch::new);
         pass = store.newPass(world.now());
         World.spawn(process, () -> {
             if (follows) pass.reading().follow(news::raise);

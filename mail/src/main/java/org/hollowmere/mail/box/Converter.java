@@ -1,6 +1,5 @@
 package org.hollowmere.mail.box;
 
-import java.nio.file.Path;
 import java.util.List;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Section;
@@ -32,12 +31,6 @@ public interface Converter {
         @Override
         void close();
     }
-
-    /** Gives a closed file the store's format, if it has an earlier one. One that is damaged is left as it is. */
-    void convertFile(Path file) throws StorageFailure;
-
-    /** As {@link OneCopyStorage#salvage(Path)}, for a file of any format. */
-    void salvageFile(Path file) throws StorageFailure;
 
     /** Turns a file's old records into facts there, or else gives those to the sink. */
     void convertRecords(Records file, FactStore.Sink sink) throws StorageFailure;

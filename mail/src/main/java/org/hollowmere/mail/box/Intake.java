@@ -55,7 +55,7 @@ final class Intake {
     List<Verdict> store(List<Arrival> arrivals, Consumer<StorageFailure> onTrouble) {
         var failures = new HashMap<String, StorageFailure>();
         try {
-            long earliestEpoch = Math.max(Import.EPOCH, storage.newestEpoch()) + 1;
+            long earliestEpoch = Math.max(Parcel.EPOCH_OF_IMPORTS, storage.newestEpoch()) + 1;
             for (Arrival arrival : arrivals) add(arrival, earliestEpoch);
             if (!parcels.isEmpty()) write(failures);
         } catch (StorageFailure e) {

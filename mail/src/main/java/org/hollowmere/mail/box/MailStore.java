@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.Asker;
 import org.hollowmere.mail.facts.FactStore;
@@ -21,6 +22,7 @@ import org.hollowmere.mail.facts.LetterFeed;
 import org.hollowmere.mail.facts.MessageName;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.Reading;
+import org.hollowmere.mail.facts.Rows;
 import org.hollowmere.mail.facts.Showing;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StoredLetter;
@@ -138,7 +140,7 @@ public final class MailStore implements AutoCloseable {
         private long beganAt;
 
         private Pass(long cameAt) {
-            reading = new Reading(ledger, new Scratch(), new Asker(own.writer(), cameAt), this::isNew);
+            reading = new Reading(ledger, newRows.get(), new Asker(own.writer(), cameAt), this::isNew);
         }
 
         /** The next few messages; none if the reader has seen all that can be shown for now. */
@@ -206,7 +208,8 @@ public final class MailStore implements AutoCloseable {
     }
 
     private final MailStorage storage;
-    private final Scratch scratch = new Scratch();
+    private final Supplier<Rows> newRows;
+    private final Rows scratch;
     private final OwnRecords own = new OwnRecords();
     private final KeyQuota quota;
     private final Ledger ledger;
@@ -236,7 +239,10 @@ public final class MailStore implements AutoCloseable {
     private volatile boolean awaitsThirdHost;
     private volatile long flooredAt;
 
-    public MailStore(MailStorage storage) {
+    /** @param newRows gives empty ones, for what the run knows and for each connection */
+    public MailStore(MailStorage storage, Supplier<Rows> newRows) {
+        this.newRows = newRows;
+        scratch = newRows.get();
         this.storage = storage;
         quota = new KeyQuota(storage.quotaBytes());
         ledger = new Ledger(
@@ -269,7 +275,7 @@ public final class MailStore implements AutoCloseable {
                     for (Parcel parcel : intake.confirmed()) ledger.meet(parcel.toLetter(storage.isRemote()));
                 }
             }
-        } catch (Scratch.Failed e) {
+        } catch (Rows.Failed e) {
             onTrouble.accept(e.failure);
         } catch (StorageFailure e) {
             onTrouble.accept(e);
@@ -466,7 +472,7 @@ public final class MailStore implements AutoCloseable {
     private static <T> T checked(Background.Call<T> work) throws StorageFailure {
         try {
             return work.make();
-        } catch (Scratch.Failed e) {
+        } catch (Rows.Failed e) {
             throw e.failure;
         }
     }

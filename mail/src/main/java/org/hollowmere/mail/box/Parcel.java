@@ -37,6 +37,12 @@ public record Parcel(
         Asker asker,
         Position previous,
         byte[] header) {
+    /** That of the records of a file that was converted, which are older than any others. */
+    public static final long EPOCH_OF_IMPORTS = 1;
+
+    /** The time of such a file's parcels. They have no keys of their own, and so hold back the expiry of none. */
+    public static final long UNDATED = Long.MAX_VALUE;
+
     /** What a letter adds to a parcel besides its data, at most. */
     static final int LETTER_OVERHEAD = 32;
 
@@ -61,7 +67,7 @@ public record Parcel(
     }
 
     /** With no letters yet. */
-    Parcel(Position position, Object label, Address from, long storedAt) {
+    public Parcel(Position position, Object label, Address from, long storedAt) {
         this(position, label, from, storedAt, new ArrayList<>(), Asker.UNKNOWN, Position.START, new byte[0]);
     }
 
@@ -127,7 +133,7 @@ public record Parcel(
     }
 
     /** A disk writes a parcel anew for each ack of a part, so it keeps them short. */
-    boolean hasRoomOnDiskFor(StoredMessage message) {
+    public boolean hasRoomOnDiskFor(StoredMessage message) {
         return size() + message.data().length <= BYTES_ON_DISK;
     }
 
@@ -141,7 +147,7 @@ public record Parcel(
 
     /** Whether it was converted from a file that had no times. */
     public boolean isUndated() {
-        return storedAt == Import.UNDATED;
+        return storedAt == UNDATED;
     }
 
     public boolean hasReadersLabel() {

@@ -18,6 +18,9 @@ public interface Storage extends Records, AutoCloseable {
     /** Of the records that one change writes or erases. */
     int MAX_RECORDS = 1024;
 
+    /** The epoch of the records that say how far each writer's parcels have been erased. */
+    long REACHES = 2;
+
     enum Section {
         /** Each is a {@link Parcel}. */
         PARCELS,

@@ -19,6 +19,9 @@ import org.hollowmere.store.wire.Suite;
 
 /** A drop's records as hosts see them. Only a registration names the tenant, and no sender is shown that. */
 public final class DropFormat {
+    /** A sender has given up within a minute of a letter's time, and the rest is for clocks. Hosts admit none later. */
+    public static final long LATEST_MILLIS = 70_000;
+
     /** A letter that is paid for with a proof of work. */
     public static final int PAID = 16;
     /** A letter with a {@link Pass}. */

@@ -13,6 +13,17 @@ import java.util.TreeMap;
 public interface Rows extends AutoCloseable {
     record Row(long[] fields, long stamp) {}
 
+    /** Its methods declare no exception, so this carries one out of the code that uses them. */
+    final class Failed extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        public final StorageFailure failure;
+
+        public Failed(StorageFailure failure) {
+            this.failure = failure;
+        }
+    }
+
     /** False, and the old stamp stays, if it has that row. */
     boolean add(long[] fields, long stamp);
 
@@ -20,6 +31,10 @@ public interface Rows extends AutoCloseable {
 
     /** The first rows from {@code from} on, and below {@code to}. A row comes after its prefixes. */
     List<Row> between(long[] from, long[] to, int limit);
+
+    default boolean hasFailed() {
+        return false;
+    }
 
     @Override
     default void close() {}

@@ -11,7 +11,7 @@ import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.wire.Suite;
 
 /** The root key's word that a tenant may keep so much mail with the group. It is the public part of a {@link Token}. */
-record Grant(byte[] tenant, long quotaBytes, byte[] signature) {
+public record Grant(byte[] tenant, long quotaBytes, byte[] signature) {
     static final int SIZE = Crypto.KEY + Long.BYTES + Crypto.SIGNATURE;
 
     private static final String LABEL = "mail grant";

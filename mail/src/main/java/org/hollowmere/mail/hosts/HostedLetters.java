@@ -38,7 +38,7 @@ import org.hollowmere.store.record.Tag;
  */
 final class HostedLetters {
     /** After this, no host admits a letter to a drop. */
-    private static final long SETTLED_MILLIS = DropPolicy.LATEST_MILLIS + 20_000;
+    private static final long SETTLED_MILLIS = DropFormat.LATEST_MILLIS + 20_000;
 
     final HostCalls hosts;
     final HostedDrop drop;

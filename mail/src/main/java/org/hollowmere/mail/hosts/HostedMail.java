@@ -260,7 +260,7 @@ public final class HostedMail implements MailStorage {
         long limit = 0;
         for (var deadline : deadlines.entrySet()) {
             long left = Math.min(deadline.getValue().millisLeft(), LONGEST_WRITE_MILLIS);
-            MailPolicy.writeDeadline(credential, deadline.getKey(), networkTime + left);
+            MailFormat.writeDeadline(credential, deadline.getKey(), networkTime + left);
             limit = Math.max(limit, left);
         }
         var entries = new ArrayList<Entry>();

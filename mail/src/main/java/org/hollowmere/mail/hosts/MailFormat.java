@@ -40,7 +40,7 @@ public final class MailFormat implements Format {
     static final Name BALLOT = new Name(Section.MARKS, new Position(0xffff_ffffL, 0, 3));
 
     /** The {@link Entry#kind}s. */
-    enum RecordType {
+    public enum RecordType {
         SEALED,
         TOMBSTONE,
         /** Erases the sealed records of its section up to its position. */
@@ -157,35 +157,40 @@ public final class MailFormat implements Format {
     }
 
     /** What a tenant's unread mail is charged to, or else its facts and tombstones. */
-    static Tag account(byte[] tenant, boolean isMail) {
+    public static Tag account(byte[] tenant, boolean isMail) {
         return new Tag(Suite.hash(isMail ? "mail account" : "mail upkeep account", tenant));
     }
 
+    /** A write's credential has this for each new parcel. */
+    public static void writeDeadline(WireWriter credential, Position parcel, long networkTime) {
+        credential.u32(parcel.count() & 0xffff_ffffL).i64(networkTime);
+    }
+
     /** Of a record that has been verified. */
-    static Grant grantOf(Entry entry) {
+    public static Grant grantOf(Entry entry) {
         return Grant.of(entry.bytes(), Crypto.SIGNATURE + 1);
     }
 
     /** The id of another record of the mailbox to which a verified one belongs. */
-    static RecordId idBeside(Entry entry, Name name) {
+    public static RecordId idBeside(Entry entry, Name name) {
         int at = Crypto.SIGNATURE + 1;
         byte[] owner = ownerOf(Arrays.copyOfRange(entry.bytes(), at, at + CHAIN_BYTES));
         return idOf(boxOf(owner, name.section(), RecordType.SEALED), name.position());
     }
 
     /** Of a record that has been verified: whether it is a parcel, and so is charged to the tenant's quota. */
-    static boolean isMail(Entry entry) {
+    public static boolean isMail(Entry entry) {
         return entry.kind() == RecordType.SEALED.ordinal()
                 && sectionOf(entry) == Section.PARCELS
                 && entry.version() != VOID;
     }
 
     /** Of a record that has been verified. */
-    static Section sectionOf(Entry entry) {
+    public static Section sectionOf(Entry entry) {
         return Section.values()[entry.bytes()[Crypto.SIGNATURE + 1 + CHAIN_BYTES + 1]];
     }
 
-    static Position positionOf(RecordId id) {
+    public static Position positionOf(RecordId id) {
         var bytes = ByteBuffer.wrap(id.reveal(), RecordId.SIZE - Position.SIZE, Position.SIZE);
         return new Position(Integer.toUnsignedLong(bytes.getInt()), bytes.getLong(), bytes.getLong());
     }

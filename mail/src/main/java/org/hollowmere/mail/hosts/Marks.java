@@ -6,7 +6,7 @@ import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.facts.Position;
 
 /** The records of a mailbox that no floor erases. Readers list them with the facts. */
-final class Marks {
+public final class Marks {
     /** Its version is when a file that may have been a copy last moved here. */
     static final Name RESTORED = new Name(Section.MARKS, Position.START.withCount(1));
 
@@ -17,12 +17,12 @@ final class Marks {
     static final Name UPGRADED_AT_TWO = new Name(Section.MARKS, Position.START.withCount(3));
 
     /** Hosts refuse a move's mark after this, since floors, which stay two days behind, may then pass its letters. */
-    static final long MOVE_ENDS_WITHIN_MILLIS = Duration.ofDays(1).toMillis();
+    public static final long MOVE_ENDS_WITHIN_MILLIS = Duration.ofDays(1).toMillis();
 
     private Marks() {}
 
     /** That which ends the move that has brought a record. */
-    static Name endOfMove(Position record) {
+    public static Name endOfMove(Position record) {
         return new Name(Section.MARKS, record.withNumber(0));
     }
 }

@@ -14,7 +14,6 @@ import org.hollowmere.mail.box.FactFormat;
 import org.hollowmere.mail.box.FileMail;
 import org.hollowmere.mail.box.MailStorage;
 import org.hollowmere.mail.box.Parcel;
-import org.hollowmere.mail.box.Scratch;
 import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
@@ -54,10 +53,12 @@ public final class Move {
     private final Storage file;
     private final MailStorage mail;
     private final HostedRecords hosts;
+    private final Supplier<Rows> newRows;
     private final Map<Position, Stage> tries = new LinkedHashMap<>();
     private boolean hasEnded;
 
-    public Move(FileMail from, HostedMail to) {
+    public Move(FileMail from, HostedMail to, Supplier<Rows> newRows) {
+        this.newRows = newRows;
         file = from.file();
         mail = from;
         hosts = to.records();
@@ -97,8 +98,8 @@ public final class Move {
         note(move, Stage.BEGUN);
         byte[] extent;
         long parcels;
-        try (var known = new MovedMail(new Scratch());
-                Rows facts = new Scratch()) {
+        try (var known = new MovedMail(newRows.get());
+                Rows facts = newRows.get()) {
             known.load(
                     hosts,
                     tries.keySet().stream()

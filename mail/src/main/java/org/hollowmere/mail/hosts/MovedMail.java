@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.mail.box.OneCopyStorage;
 import org.hollowmere.mail.box.Parcel;
 import org.hollowmere.mail.box.Records;
+import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
@@ -34,7 +34,7 @@ final class MovedMail implements AutoCloseable {
 
     // An earlier release told them apart by their epochs. A file still has its reaches under the second.
     private static final long EPOCH_OF_FINGERPRINTS = 1;
-    private static final long EPOCH_OF_REACHES = OneCopyStorage.REACHES;
+    private static final long EPOCH_OF_REACHES = Storage.REACHES;
     private static final long EPOCH_OF_TAKEN_BACK = 3;
 
     // The first field of a row.

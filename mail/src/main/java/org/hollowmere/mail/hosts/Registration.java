@@ -1,16 +1,11 @@
 package org.hollowmere.mail.hosts;
 
-import java.io.IOException;
-import java.util.Optional;
 import org.hollowmere.core.crypto.Crypto;
-import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.mail.drop.DropFormat;
-import org.hollowmere.mail.drop.DropKey;
 import org.hollowmere.mail.drop.DropSecrets;
-import org.hollowmere.store.disk.Holdings;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.wire.Suite;
@@ -40,13 +35,8 @@ public record Registration(boolean isOpen, Grant grant) {
                 DropFormat.keyOf(record).reveal());
     }
 
-    /** @param name one of the drop's boxes, or its card */
-    static Optional<Registration> find(Id name, Holdings holdings) throws IOException {
-        return holdings.record(DropKey.registrationOf(name)).map(Registration::of);
-    }
-
     /** From bytes that have been verified. */
-    static Registration of(byte[] record) {
+    public static Registration of(byte[] record) {
         int grantAt = record.length - Crypto.SIGNATURE - Grant.SIZE;
         return new Registration(record[grantAt - 1] != 0, Grant.of(record, grantAt));
     }

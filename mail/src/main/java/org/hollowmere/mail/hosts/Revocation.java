@@ -23,7 +23,7 @@ import org.hollowmere.store.wire.Suite;
 /** The root key's word that hosts are to take no more mail for a tenant. It is a record, so every host comes to have it. */
 public final class Revocation {
     /** Any other record is longer. */
-    static final int SIZE = Crypto.SIGNATURE + 1 + Crypto.KEY;
+    public static final int SIZE = Crypto.SIGNATURE + 1 + Crypto.KEY;
 
     private static final int VERSION = 1;
     private static final int KIND = 0xff;
@@ -48,7 +48,7 @@ public final class Revocation {
     }
 
     /** Those of the names whose revocation some host shows. */
-    static List<String> findAmong(List<String> names, Seed root, GroupClient hosts, Duration limit)
+    public static List<String> findAmong(List<String> names, Seed root, GroupClient hosts, Duration limit)
             throws InterruptedIOException {
         var revoked = new ArrayList<String>();
         for (int from = 0; from < names.size(); from += Entry.MAX_BATCH) {
@@ -77,7 +77,7 @@ public final class Revocation {
         return entry(tenant, bytes);
     }
 
-    static RecordId idFor(byte[] tenant) {
+    public static RecordId idFor(byte[] tenant) {
         return new RecordId(Suite.hash(LABEL, tenant));
     }
 

@@ -83,7 +83,7 @@ public final class Token {
         return tenant;
     }
 
-    Grant grant() {
+    public Grant grant() {
         return grant;
     }
 }

@@ -123,9 +123,8 @@ final class WriteCombiner {
     private void awaitTurn(Request request) {
         try {
             for (long wait; (wait = takeTurn(request, false)) > 0; )
-                request.changed.await(Duration.ofMillis(Math.ceilDiv(wait, 1_000_000)));
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
+                Futures.await(request.changed, Duration.ofMillis(Math.ceilDiv(wait, 1_000_000)));
+        } catch (InterruptedIOException _) {
             takeTurn(request, true);
         }
     }

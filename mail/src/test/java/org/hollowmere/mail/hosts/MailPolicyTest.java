@@ -9,6 +9,7 @@ import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.server.MailPolicy;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.record.Entry;

@@ -14,7 +14,6 @@ import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.StreamNetwork;
-import org.hollowmere.store.rpc.StreamServer;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.text.BadSettings;

@@ -13,13 +13,13 @@ import org.hollowmere.core.wire.WireWriter;
  * bytes is continued by the next. So a record can hold the longest message, and a short call is never sent as a transfer,
  * which congestion may hold back for long, with all the calls behind it.
  */
-final class Pieces {
+public final class Pieces {
     /** It fills four datagrams. */
     static final int SHORT_PIECE = 3_659;
 
     private byte[] before = {};
 
-    static List<byte[]> of(byte[] whole) {
+    public static List<byte[]> of(byte[] whole) {
         assert whole.length < 2 * Message.MAX_DATA;
         int size = whole.length <= RpcTransport.SHORT_BYTES ? SHORT_PIECE : Message.MAX_DATA;
         if (whole.length < size) return List.of(whole);
@@ -34,7 +34,7 @@ final class Pieces {
     }
 
     /** The whole, if this piece ends it. */
-    Optional<byte[]> add(byte[] piece) throws Malformed {
+    public Optional<byte[]> add(byte[] piece) throws Malformed {
         int length = before.length + piece.length;
         if (!isLast(piece)
                 && before.length > 0

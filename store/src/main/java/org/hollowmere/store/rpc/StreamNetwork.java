@@ -35,6 +35,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link RpcTransport} on one of a router's destinations. Each channel is a stream, and each call a message on it. */
 public final class StreamNetwork implements RpcTransport {
+    /** Takes the streams that others open. It is called on the router's thread. */
+    public interface Server {
+        void onRequest(Stream stream, long seq, byte[] piece);
+
+        void onRoom(Stream stream);
+
+        void onDelivered(Stream stream);
+
+        void onClosed(Stream stream);
+
+        void onDuplicated(boolean duplicated);
+    }
+
     /** For a client's router to join, or to learn the time again. */
     public static final Duration JOIN_TIMEOUT = Duration.ofSeconds(45);
 
@@ -43,7 +56,7 @@ public final class StreamNetwork implements RpcTransport {
 
     private final RouterLoop loop;
     private final Destination destination;
-    private final @Nullable StreamServer server;
+    private final @Nullable Server server;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final Map<Stream, StreamChannel> channels = new HashMap<>();
     /** When each peer that it has called was last heard, or {@link #NOT_FOUND}. They are a group's few hosts. */
@@ -54,7 +67,7 @@ public final class StreamNetwork implements RpcTransport {
     private boolean duplicated;
 
     /** On the router's thread. With a server the destination is published, and without one it can only dial out. */
-    public StreamNetwork(RouterLoop loop, Seed keys, @Nullable StreamServer server) throws Refused {
+    public StreamNetwork(RouterLoop loop, Seed keys, @Nullable Server server) throws Refused {
         this.loop = loop;
         this.server = server;
         sampling = loop.timer(this::sampleProgress);

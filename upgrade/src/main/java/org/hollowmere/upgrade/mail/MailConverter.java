@@ -1,13 +1,13 @@
 package org.hollowmere.upgrade.mail;
 
 import java.nio.file.Path;
-import org.hollowmere.mail.box.Converter;
 import org.hollowmere.mail.box.Records;
 import org.hollowmere.mail.facts.FactStore;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.file.FileConverter;
 
 /** For the mail of every earlier release. */
-public final class MailConverter implements Converter {
+public final class MailConverter implements FileConverter {
     @Override
     public void convertFile(Path file) throws StorageFailure {
         OldMail.upgrade(file);

@@ -8,9 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.mail.box.Scratch;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.file.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /** SQL tables that last for one upgrade, since a mailbox may have more keys than fit in memory. They are made at their first use. */

@@ -1,4 +1,4 @@
-package org.hollowmere.mail.box;
+package org.hollowmere.mail.file;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -10,6 +10,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.hollowmere.mail.box.Background;
+import org.hollowmere.mail.box.Continuity;
+import org.hollowmere.mail.box.Storage;
+import org.hollowmere.mail.box.Turns;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.node.Deadline;

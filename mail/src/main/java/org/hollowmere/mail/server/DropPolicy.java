@@ -1,17 +1,21 @@
-package org.hollowmere.mail.hosts;
+package org.hollowmere.mail.server;
 
-import static org.hollowmere.mail.hosts.MailPolicy.refuse;
+import static org.hollowmere.mail.server.MailPolicy.refuse;
 
 import java.io.IOException;
 import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.drop.DropKey;
 import org.hollowmere.mail.drop.DropSecrets;
 import org.hollowmere.mail.drop.Pass;
 import org.hollowmere.mail.drop.Postage;
+import org.hollowmere.mail.hosts.Grant;
+import org.hollowmere.mail.hosts.MailFormat;
+import org.hollowmere.mail.hosts.Registration;
 import org.hollowmere.store.disk.Holdings;
 import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.disk.Policy.Admission;
@@ -28,9 +32,6 @@ import org.hollowmere.store.work.ProofOfWork;
  * those with a pass, and for all that owners write. One drop's room is a quarter of each of the first two. It keeps no state.
  */
 final class DropPolicy {
-    /** A sender has given up within a minute of a letter's time, and the rest is for clocks. */
-    static final long LATEST_MILLIS = 70_000;
-
     private static final long EARLIEST_MILLIS = 10_000;
     private static final int QUOTA_PER_ROOM = 4;
 
@@ -62,7 +63,7 @@ final class DropPolicy {
                 own.filter(drop -> drop.letter(DropKey.positionOf(id)).equals(id))
                         .isEmpty();
             case DropFormat.CARD -> {
-                Optional<Registration> registration = Registration.find(id, holdings);
+                Optional<Registration> registration = registrationOf(id, holdings);
                 yield registration.isEmpty() || !takesMail(registration.get(), holdings);
             }
             default -> kind == DropFormat.REGISTRATION;
@@ -102,14 +103,14 @@ final class DropPolicy {
     Admission forLetter(Entry letter, byte[] credential, long networkTime) throws Malformed {
         boolean isOwners = isOwners(letter, credential);
         long age = networkTime - 1000 * DropKey.positionOf(letter.id()).began();
-        if (age < -EARLIEST_MILLIS || (age > LATEST_MILLIS && !isOwners)) return Admission.refusing(Reason.WRONG_DATE);
+        if (age < -EARLIEST_MILLIS || (age > DropFormat.LATEST_MILLIS && !isOwners))
+            return Admission.refusing(Reason.WRONG_DATE);
         boolean isFree = letter.kind() == DropFormat.FREE;
         long paid = isFree ? 0 : Postage.paid(letter);
         if (isFree ? !isOwners && Pass.expiryIn(letter) <= Days.of(networkTime) : paid == 0)
             return Admission.refusing(Reason.PRICE);
         return holdings -> {
-            Registration registration =
-                    Registration.find(letter.box(), holdings).orElse(null);
+            Registration registration = registrationOf(letter.box(), holdings).orElse(null);
             if (registration == null || !(isOwners || takesMail(registration, holdings)))
                 return refuse(Reason.NOT_ALLOWED);
             Grant grant = registration.grant();
@@ -134,6 +135,11 @@ final class DropPolicy {
         };
     }
 
+    /** @param name one of the drop's boxes, or its card */
+    static Optional<Registration> registrationOf(Id name, Holdings holdings) throws IOException {
+        return holdings.record(DropKey.registrationOf(name)).map(Registration::of);
+    }
+
     private static boolean takesMail(Registration registration, Holdings holdings) throws IOException {
         return registration.isOpen() && !MailPolicy.isRevoked(registration.grant(), holdings);
     }
@@ -141,6 +147,6 @@ final class DropPolicy {
     private static Optional<Registration> registrationFor(Entry entry, Holdings holdings) throws IOException {
         return entry.kind() == DropFormat.REGISTRATION
                 ? Optional.of(Registration.of(entry.bytes()))
-                : Registration.find(entry.box(), holdings);
+                : registrationOf(entry.box(), holdings);
     }
 }

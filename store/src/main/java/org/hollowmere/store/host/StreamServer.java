@@ -1,4 +1,4 @@
-package org.hollowmere.store.rpc;
+package org.hollowmere.store.host;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -26,6 +26,9 @@ import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.RouterLoop;
+import org.hollowmere.store.rpc.Pieces;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.rpc.StreamNetwork;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * A stranger's long response waits for room instead, or readers would end each other's streams in turn and none would finish.
  * Tenants share that budget, since the memory has no room for one each. But no stranger keeps them waiting for it.
  */
-public final class StreamServer {
+public final class StreamServer implements StreamNetwork.Server {
     /** More would starve the router's own thread, in a flood of proofs to check. */
     private static final int MAX_WORKING = 16;
 
@@ -197,7 +200,8 @@ public final class StreamServer {
         this.service = service;
     }
 
-    void onRequest(Stream stream, long seq, byte[] piece) {
+    @Override
+    public void onRequest(Stream stream, long seq, byte[] piece) {
         Caller caller = callers.computeIfAbsent(stream, this::admit);
         try {
             caller.requests.add(piece).ifPresent(request -> {
@@ -217,12 +221,14 @@ public final class StreamServer {
         }
     }
 
-    void onRoom(Stream stream) {
+    @Override
+    public void onRoom(Stream stream) {
         Caller caller = callers.get(stream);
         if (caller != null) advance(caller);
     }
 
-    void onDelivered(Stream stream) {
+    @Override
+    public void onDelivered(Stream stream) {
         Caller caller = callers.get(stream);
         if (caller == null) return;
         caller.responseBytes -= caller.responses.remove();
@@ -230,7 +236,8 @@ public final class StreamServer {
         advance(caller);
     }
 
-    void onClosed(Stream stream) {
+    @Override
+    public void onClosed(Stream stream) {
         forget(stream);
         dispatch();
     }
@@ -246,7 +253,8 @@ public final class StreamServer {
         if (--caller.budget.callers == 0) members.remove(stream.peer(), caller.budget);
     }
 
-    void onDuplicated(boolean duplicated) {
+    @Override
+    public void onDuplicated(boolean duplicated) {
         service.onDuplicated(duplicated);
     }
 

@@ -1,4 +1,4 @@
-package org.hollowmere.store.rpc;
+package org.hollowmere.store.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +14,7 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Id;
+import org.hollowmere.store.rpc.RpcTransport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

@@ -1,4 +1,4 @@
-package org.hollowmere.mail.box;
+package org.hollowmere.mail.file;
 
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package org.hollowmere.mail.box;
+package org.hollowmere.mail.file;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.mail.box.Continuity;
+import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
@@ -32,9 +34,6 @@ import org.sqlite.SQLiteException;
 public final class OneCopyStorage implements Storage {
     /** Even erasing goes through SQLite's journal, so a mailbox that filled its disk could never be emptied. */
     private static final long KEPT_FREE_BYTES = 3 << 19;
-
-    /** The epoch of the records that say how far each writer's parcels have been erased. */
-    public static final long REACHES = 2;
 
     private static final int PAGE_BYTES = 1 << 20;
     public static final String SALVAGE = " Or open the mailbox with \"salvage\": true, which keeps what is intact.";

@@ -1,4 +1,4 @@
-package org.hollowmere.mail.box;
+package org.hollowmere.mail.file;
 
 import java.util.Arrays;
 import java.util.Optional;

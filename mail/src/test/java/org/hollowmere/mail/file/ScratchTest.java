@@ -1,4 +1,4 @@
-package org.hollowmere.mail.box;
+package org.hollowmere.mail.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package org.hollowmere.store.rpc;
+package org.hollowmere.store.host;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

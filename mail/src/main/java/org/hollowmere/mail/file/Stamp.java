@@ -1,10 +1,11 @@
-package org.hollowmere.mail.box;
+package org.hollowmere.mail.file;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.mail.box.Continuity;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;

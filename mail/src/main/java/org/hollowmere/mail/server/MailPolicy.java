@@ -1,4 +1,4 @@
-package org.hollowmere.mail.hosts;
+package org.hollowmere.mail.server;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -7,13 +7,16 @@ import java.util.Map;
 import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.drop.DropKey;
 import org.hollowmere.mail.drop.Postage;
 import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.hosts.Grant;
+import org.hollowmere.mail.hosts.MailFormat;
 import org.hollowmere.mail.hosts.MailFormat.RecordType;
+import org.hollowmere.mail.hosts.Marks;
+import org.hollowmere.mail.hosts.Revocation;
 import org.hollowmere.store.disk.Holdings;
 import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.group.GroupId;
@@ -83,10 +86,6 @@ public final class MailPolicy implements Policy {
         format = new MailFormat(group);
         drops = new DropPolicy(hostQuota);
         this.hostQuota = hostQuota;
-    }
-
-    static void writeDeadline(WireWriter credential, Position parcel, long networkTime) {
-        credential.u32(parcel.count() & 0xffff_ffffL).i64(networkTime);
     }
 
     /** It takes no new mail until it has the time from there. */
@@ -166,7 +165,7 @@ public final class MailPolicy implements Policy {
     @Override
     public Tag accountOfWatch(Tag box, Holdings holdings) throws IOException {
         if (!DropKey.isOfAnyDrop(box)) return DropFormat.NO_TENANT;
-        return Registration.find(box, holdings)
+        return DropPolicy.registrationOf(box, holdings)
                 .map(it -> DropPolicy.account(it.grant(), DropFormat.REGISTRATION))
                 .orElse(DropFormat.NO_TENANT);
     }

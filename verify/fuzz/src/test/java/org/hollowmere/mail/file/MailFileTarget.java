@@ -1,9 +1,10 @@
-package org.hollowmere.mail.box;
+package org.hollowmere.mail.file;
 
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.fuzz.Input;
 import org.hollowmere.fuzz.RoundTrip;
 import org.hollowmere.fuzz.Target;
+import org.hollowmere.mail.box.Storage;
 
 /** The records that only a mailbox's own disk has. */
 public final class MailFileTarget implements Target {

@@ -1,4 +1,4 @@
-package org.hollowmere.mail.box;
+package org.hollowmere.mail.file;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,9 +8,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.mail.box.OwnRecords;
+import org.hollowmere.mail.box.Parcel;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.disk.LocalStore;
@@ -20,12 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Makes a new mail file beside one that it is to replace. Until then that one is not touched. It has notes and keys, as
  * 4498513b wrote them, which become facts when it is opened. */
 public final class Import implements Closeable {
-    /** That of its records, which are older than any others. */
-    static final long EPOCH = 1;
-
-    /** The time of its parcels. They have no keys of their own, and so hold back the expiry of none. */
-    static final long UNDATED = Long.MAX_VALUE;
-
     private static final int KEYS_PER_RECORD = 4096;
     private static final int BYTES_PER_COMMIT = 4 << 20;
 
@@ -55,7 +52,8 @@ public final class Import implements Closeable {
                 && parcel.hasRoomOnDiskFor(message);
         if (parcel == null || !continues) {
             endParcel();
-            parcel = new Parcel(positions.next(0, EPOCH), message.label(), message.from(), UNDATED);
+            parcel = new Parcel(
+                    positions.next(0, Parcel.EPOCH_OF_IMPORTS), message.label(), message.from(), Parcel.UNDATED);
         }
         parcel.letters().add(new Parcel.Letter(message.seq(), new byte[0], message.data()));
     }
@@ -90,7 +88,8 @@ public final class Import implements Closeable {
     }
 
     private void endKeys() throws IOException {
-        if (keyCount > 0) add(new Item(new Name(Section.KEYS, positions.next(0, EPOCH)), 0, keys.toBytes()));
+        if (keyCount > 0)
+            add(new Item(new Name(Section.KEYS, positions.next(0, Parcel.EPOCH_OF_IMPORTS)), 0, keys.toBytes()));
         keys = new WireWriter();
         keyCount = 0;
     }

@@ -1,4 +1,4 @@
-package org.hollowmere.store.group;
+package org.hollowmere.store.host;
 
 import java.io.IOException;
 import java.nio.file.Files;

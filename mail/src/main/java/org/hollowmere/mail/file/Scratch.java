@@ -1,4 +1,4 @@
-package org.hollowmere.mail.box;
+package org.hollowmere.mail.file;
 
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -21,17 +21,6 @@ import org.sqlite.JDBC;
  */
 public final class Scratch implements Rows {
     private static final int MAX_ON_HEAP = 4096;
-
-    /** Rows declare no exception, so this carries one out of the code that uses them. */
-    static final class Failed extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        final StorageFailure failure;
-
-        private Failed(String why) {
-            failure = failure(why);
-        }
-    }
 
     private record Spilled(
             Connection connection, PreparedStatement add, PreparedStatement remove, PreparedStatement between) {}
@@ -60,7 +49,8 @@ public final class Scratch implements Rows {
                 "Check that /var/tmp, or the folder that TMPDIR names, has free space.");
     }
 
-    boolean hasFailed() {
+    @Override
+    public boolean hasFailed() {
         return failure != null;
     }
 
@@ -123,7 +113,7 @@ public final class Scratch implements Rows {
 
     private @Nullable Spilled spilled() {
         String why = failure;
-        if (why != null) throw new Failed(why);
+        if (why != null) throw new Failed(failure(why));
         return spilled;
     }
 
@@ -143,7 +133,7 @@ public final class Scratch implements Rows {
 
     private Failed fail(SQLException cause) {
         failure = String.valueOf(cause.getMessage());
-        return new Failed(failure);
+        return new Failed(failure(failure));
     }
 
     /** They sort as the numbers do: each is a byte for its sign and length, and then its significant bytes. */
