@@ -48,6 +48,7 @@ import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
 import org.hollowmere.upgrade.mail.MailConverter;
+import org.hollowmere.upgrade.newsroom.NewsroomConverter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -226,8 +227,8 @@ public final class Daemon implements AutoCloseable {
 
     private Optional<NewsroomHost> openNewsroomHost(AppSettings apps) throws Problem {
         if (apps.newsroomHost() == null) return Optional.empty();
-        NewsroomHost host =
-                HostedNewsroom.open(apps.newsroomHost(), (long) apps.newsroomQuotaMib() << 20, directory, loop);
+        NewsroomHost host = HostedNewsroom.open(
+                apps.newsroomHost(), (long) apps.newsroomQuotaMib() << 20, directory, loop, new NewsroomConverter());
         parts.push(host);
         if (apps.newsroomNotify() != null) {
             var notifier = new Notifier(

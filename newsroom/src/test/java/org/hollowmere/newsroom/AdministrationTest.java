@@ -178,7 +178,7 @@ class AdministrationTest {
         Administration both = merged(stick, spare);
         assertThat(both.file().seatings()).map(both.file()::label).containsExactly("4.1", "4.2", "3");
         assertThat(both.file().seatings())
-                .map(both.folder()::describeKey)
+                .map(it -> both.folder().describeKey(it, SeatKey::parse))
                 .element(1)
                 .isEqualTo("its key is kept elsewhere");
 
@@ -233,7 +233,8 @@ class AdministrationTest {
         Files.writeString(stick.folder().hostKey(2), "junk");
         stick.renew(35, 30);
 
-        assertThat(stick.folder().describeKey(stick.file().seatings().get(1))).contains("damaged");
+        assertThat(stick.folder().describeKey(stick.file().seatings().get(1), SeatKey::parse))
+                .contains("damaged");
         assertThat(stick.addHost()).isEqualTo(3);
     }
 

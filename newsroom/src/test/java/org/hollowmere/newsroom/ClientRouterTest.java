@@ -150,7 +150,7 @@ class ClientRouterTest {
         try (var relays = new LoopbackRelays(8)) {
             JournalistStore.create(folder, FakeNewsroom.PASSPHRASE, "Ada", invitation, relays.cards(5, 6, 7));
             for (int start = 0; start < 2; start++) {
-                try (var desk = JournalistStore.unlock(folder, FakeNewsroom.PASSPHRASE);
+                try (var desk = JournalistStore.unlock(folder, FakeNewsroom.PASSPHRASE, new NewFormatsOnly());
                         var router = desk.startRouter()) {
                     assertThatThrownBy(() -> desk.connect(router)).hasMessageContaining(NO_SAFE_WAY);
                 }

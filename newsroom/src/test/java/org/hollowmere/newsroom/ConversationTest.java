@@ -263,7 +263,7 @@ class ConversationTest {
             newsroom.send(source, "after the backup");
 
             Backup.restore(root.resolve("backup"), root.resolve("new"));
-            assertThatThrownBy(() -> JournalistStore.unlock(root.resolve("new"), "wrong"))
+            assertThatThrownBy(() -> JournalistStore.unlock(root.resolve("new"), "wrong", new NewFormatsOnly()))
                     .hasMessageContaining("not the pass");
             JournalistStore restored = newsroom.unlock(root.resolve("new"));
             assertThat(newsroom.sync(restored)).containsExactly(Text.of("warning_foreign_keys"));

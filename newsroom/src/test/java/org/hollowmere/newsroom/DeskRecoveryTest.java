@@ -416,7 +416,7 @@ class DeskRecoveryTest {
     void aDeskOrBackupOfAnotherVersionIsNotCalledDamaged(@TempDir Path root) throws Exception {
         Path folder = Files.createDirectory(root.resolve("old"));
         change(folder.resolve("desk.db"), "PRAGMA user_version = 3");
-        assertThatThrownBy(() -> JournalistStore.unlock(folder, FakeNewsroom.PASSPHRASE))
+        assertThatThrownBy(() -> JournalistStore.unlock(folder, FakeNewsroom.PASSPHRASE, new NewFormatsOnly()))
                 .hasMessageStartingWith(Text.of("problem_other_version", folder));
 
         Path backup = root.resolve("backup");
@@ -533,7 +533,7 @@ class DeskRecoveryTest {
             Files.delete(draft);
             Files.createLink(draft, root.resolve("Ada/desk.db"));
 
-            JournalistStore.unlockFormer(root.resolve("Ben"), FakeNewsroom.PASSPHRASE)
+            JournalistStore.unlockFormer(root.resolve("Ben"), FakeNewsroom.PASSPHRASE, new NewFormatsOnly())
                     .close();
             assertThat(root.resolve("Ada/desk.db")).hasBinaryContent(desk);
         }

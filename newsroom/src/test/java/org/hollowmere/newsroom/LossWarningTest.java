@@ -89,7 +89,7 @@ class LossWarningTest {
         int today = Days.of(System.currentTimeMillis());
         Administration admin = Administration.create(root.resolve("admin"), "The Courier", 2, 30, today);
         byte[] unpublished = Files.readAllBytes(admin.folder().roster());
-        try (var newsroom = FakeNewsroom.notStarted(root, admin, today)) {
+        try (var newsroom = FakeNewsroom.notStarted(root, admin, today, new NewFormatsOnly())) {
             for (int host = 1; host <= 2; host++) newsroom.start(host);
             JournalistStore ada = newsroom.hire("Ada");
             var card = newsroom.admin.roster().terms().journalists().getFirst();

@@ -530,7 +530,10 @@ class PublicationTest {
     private static FakeNewsroom notStarted(Path root) throws Problem {
         int today = Days.of(System.currentTimeMillis());
         return FakeNewsroom.notStarted(
-                root, Administration.create(root.resolve("admin"), "The Courier", 3, 30, today), today);
+                root,
+                Administration.create(root.resolve("admin"), "The Courier", 3, 30, today),
+                today,
+                new NewFormatsOnly());
     }
 
     /** They are down before they hear of hosts 3 and 4. */

@@ -356,7 +356,8 @@ class RemovedJournalistTest {
             Files.deleteIfExists(root.resolve("Ben").resolve(name));
             Files.createSymbolicLink(root.resolve("Ben").resolve(name), target);
 
-            assertThatThrownBy(() -> JournalistStore.unlockFormer(root.resolve("Ben"), FakeNewsroom.PASSPHRASE))
+            assertThatThrownBy(() -> JournalistStore.unlockFormer(
+                            root.resolve("Ben"), FakeNewsroom.PASSPHRASE, new NewFormatsOnly()))
                     .hasMessageStartingWith(Text.of("problem_desk_has_link", root.resolve("Ben")));
             assertThat(root.resolve("Ada/desk.db")).hasBinaryContent(desk);
         }
@@ -370,7 +371,8 @@ class RemovedJournalistTest {
             byte[] desk = Files.readAllBytes(root.resolve("Ada/desk.db"));
             Files.createLink(root.resolve("Ben/desk.db.scratch-for-backup"), root.resolve("Ada/desk.db"));
 
-            assertThatThrownBy(() -> JournalistStore.unlockFormer(root.resolve("Ben"), "a wrong passphrase"))
+            assertThatThrownBy(() -> JournalistStore.unlockFormer(
+                            root.resolve("Ben"), "a wrong passphrase", new NewFormatsOnly()))
                     .hasMessageStartingWith(Text.of("problem_desk_has_link", root.resolve("Ben")));
             assertThat(root.resolve("Ada/desk.db")).hasBinaryContent(desk);
         }

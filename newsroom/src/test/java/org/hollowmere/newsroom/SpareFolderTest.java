@@ -288,7 +288,8 @@ class SpareFolderTest {
             spare.renew(40, 30);
 
             var options = new RosterPublication.Options(false, Optional.of(newsroom.admin.invite(List.of())));
-            assertThat(RosterPublication.publish(spare.folder().roster(), newsroom.network.join(), options)
+            assertThat(RosterPublication.publish(
+                                    spare.folder().roster(), newsroom.network.join(), options, new NewFormatsOnly())
                             .holders())
                     .hasSize(2);
             assertThat(publish(newsroom, spare).file().seatings())
@@ -440,7 +441,10 @@ class SpareFolderTest {
 
     private static RosterPublication.Result publish(FakeNewsroom newsroom, Administration folder) throws Problem {
         return RosterPublication.publish(
-                folder.folder().roster(), newsroom.network.join(), RosterPublication.Options.NONE);
+                folder.folder().roster(),
+                newsroom.network.join(),
+                RosterPublication.Options.NONE,
+                new NewFormatsOnly());
     }
 
     private static Administration spare(FakeNewsroom newsroom, Path root) throws Exception {

@@ -48,7 +48,7 @@ import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
-import org.hollowmere.newsroom.upgrade.OldHostKey;
+import org.hollowmere.newsroom.upgrade.Converter;
 import org.hollowmere.store.FakeTransports;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.client.Assurance;
@@ -87,6 +87,7 @@ final class FakeNewsroom implements AutoCloseable {
 
     private final Path root;
     private final long quota;
+    private final Converter converter;
     private final int firstDay;
     private final Map<Integer, NewsroomHost> running = new ConcurrentHashMap<>();
     private final List<JournalistStore> desks = new ArrayList<>();
@@ -111,6 +112,7 @@ final class FakeNewsroom implements AutoCloseable {
     FakeNewsroom(Path root, int hosts, long quota) throws Exception {
         this.root = root;
         this.quota = quota;
+        converter = new NewFormatsOnly();
         firstDay = Days.of(network.now());
         admin = Administration.create(root.resolve("admin"), "The Courier", hosts, 30, firstDay);
         invitation = admin.invite(List.of());
@@ -133,7 +135,8 @@ final class FakeNewsroom implements AutoCloseable {
     }
 
     /** For folders that are there already. No host runs yet, and the clocks show that day. */
-    private FakeNewsroom(Path root, Invitation invitation, Administration admin, int day) {
+    private FakeNewsroom(Path root, Invitation invitation, Administration admin, int day, Converter converter) {
+        this.converter = converter;
         this.root = root;
         this.invitation = invitation;
         this.admin = admin;
@@ -143,9 +146,9 @@ final class FakeNewsroom implements AutoCloseable {
         network.daysAhead = day - Days.of(network.now());
     }
 
-    static FakeNewsroom notStarted(Path root, Administration admin, int day) throws Problem {
+    static FakeNewsroom notStarted(Path root, Administration admin, int day, Converter converter) throws Problem {
         return new FakeNewsroom(
-                root, Invitations.fromLinkOrFile(admin.folder().invitation().toString()), admin, day);
+                root, Invitations.fromLinkOrFile(admin.folder().invitation().toString()), admin, day, converter);
     }
 
     Path disk(int host) {
@@ -153,7 +156,7 @@ final class FakeNewsroom implements AutoCloseable {
     }
 
     SeatKey key(int host) throws IOException, Malformed {
-        return OldHostKey.parseAny(Files.readString(admin.folder().hostKey(host)));
+        return converter.parseHostKey(Files.readString(admin.folder().hostKey(host)));
     }
 
     NewsroomHost host(int number) {
@@ -175,7 +178,7 @@ final class FakeNewsroom implements AutoCloseable {
     /** The same key on another machine, with an empty disk. It can call, but the first machine still gets all calls. */
     NewsroomHost startDuplicate(int number) throws IOException, Malformed {
         SeatKey key = key(number);
-        var host = new NewsroomHost(root.resolve("duplicate"), key, quota);
+        var host = new NewsroomHost(root.resolve("duplicate"), key, quota, converter);
         host.start(network.join(key.address()));
         return host;
     }
@@ -366,7 +369,7 @@ final class FakeNewsroom implements AutoCloseable {
     }
 
     JournalistStore unlock(Path folder) throws Problem {
-        desks.add(CachedStretching.unlocking(() -> JournalistStore.unlock(folder, PASSPHRASE)));
+        desks.add(CachedStretching.unlocking(() -> JournalistStore.unlock(folder, PASSPHRASE, converter)));
         return desks.getLast();
     }
 
@@ -391,7 +394,7 @@ final class FakeNewsroom implements AutoCloseable {
 
     RosterPublication.Result publish(RosterPublication.Options options) throws Problem {
         try {
-            return RosterPublication.publish(admin.folder().roster(), network.join(), options);
+            return RosterPublication.publish(admin.folder().roster(), network.join(), options, converter);
         } finally {
             admin = Administration.open(admin.folder().path(), firstDay);
         }
@@ -510,7 +513,7 @@ final class FakeNewsroom implements AutoCloseable {
     }
 
     private void start(int number, SeatKey key, Path disk, long quota) throws IOException {
-        var host = new NewsroomHost(disk, key, quota);
+        var host = new NewsroomHost(disk, key, quota, converter);
         running.put(number, host);
         network.services.put(key.address(), host);
         host.start(network.join(key.address()));

@@ -21,6 +21,7 @@ import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.source.SourcePages;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.text.Problem;
+import org.hollowmere.upgrade.newsroom.NewsroomConverter;
 
 /** What the demonstration leaves running for its user to try: a newsroom, a site, a chat and the console. */
 record DemoTour(LocalRouter newsroom, LocalRouter home, int socksPort, int consolePort) {
@@ -68,20 +69,20 @@ record DemoTour(LocalRouter newsroom, LocalRouter home, int socksPort, int conso
                 %10$s  Watch your router's console, at http://127.0.0.1:%5$d/
                 Ctrl-C here stops everything.
                 """.formatted(
-                        LocalRouter.launcher(),
-                        home.data(),
-                        journalist,
-                        socksPort,
-                        consolePort,
-                        Client.await(site).text("address"),
-                        show(new SourcePages(
-                                demoNewsroom.joining(),
-                                Files.readString(demoNewsroom.invitation()).strip())),
-                        show(new DeskPages(
-                                passphrase -> JournalistStore.unlock(demoNewsroom.desk(), passphrase),
-                                Duration.ofSeconds(DeskPages.DEFAULT_IDLE_SECONDS))),
-                        TestnetNewsroom.PASSPHRASE,
-                        chat.open());
+                LocalRouter.launcher(),
+                home.data(),
+                journalist,
+                socksPort,
+                consolePort,
+                Client.await(site).text("address"),
+                show(new SourcePages(
+                        demoNewsroom.joining(),
+                        Files.readString(demoNewsroom.invitation()).strip())),
+                show(new DeskPages(
+                        passphrase -> JournalistStore.unlock(demoNewsroom.desk(), passphrase, new NewsroomConverter()),
+                        Duration.ofSeconds(DeskPages.DEFAULT_IDLE_SECONDS))),
+                TestnetNewsroom.PASSPHRASE,
+                chat.open());
     }
 
     /** Last, since its first build takes a minute. The rest of the demonstration does not need it. */

@@ -24,6 +24,7 @@ import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.text.Problem;
+import org.hollowmere.upgrade.newsroom.NewsroomConverter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -249,7 +250,7 @@ final class NewsroomCommand {
                 acceptLoss, Optional.ofNullable(invitation == null ? null : Invitations.fromLinkOrFile(invitation)));
         try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
             RosterPublication.Result result =
-                    RosterPublication.publish(own, router.reach(known).network(), options);
+                    RosterPublication.publish(own, router.reach(known).network(), options, new NewsroomConverter());
             Roster.Terms terms = result.file().roster().terms();
             System.out.printf(
                     "%d of %d hosts have roster %d.%n",
@@ -291,7 +292,8 @@ final class NewsroomCommand {
                     @Nullable
                     Path published)
             throws Problem {
-        Administration admin = Administration.migrate(folder, Optional.ofNullable(published), today());
+        Administration admin =
+                Administration.migrate(folder, Optional.ofNullable(published), today(), new NewsroomConverter());
         signed(admin);
         System.out.println(
                 "Check that list first: whoever is in it can read new tips. Upgrade and start every host before you publish.");
@@ -355,7 +357,11 @@ final class NewsroomCommand {
             String remark = file.hosts().waiting().contains(host)
                     ? " (new, and not known to have started)"
                     : file.seatings().contains(host) ? "" : " (replaced)";
-            System.out.printf("  host %-7s %s%s%n", file.label(host), new Folder(folder).describeKey(host), remark);
+            System.out.printf(
+                    "  host %-7s %s%s%n",
+                    file.label(host),
+                    new Folder(folder).describeKey(host, new NewsroomConverter()::parseHostKey),
+                    remark);
         }
         for (Journalist journalist : terms.journalists())
             System.out.println("  journalist   " + JournalistNames.of(journalist, terms.journalists()));

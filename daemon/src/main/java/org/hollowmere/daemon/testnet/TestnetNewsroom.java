@@ -17,7 +17,6 @@ import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.HostGroup;
-import org.hollowmere.newsroom.upgrade.OldFolder;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.platform.Days;
@@ -25,6 +24,8 @@ import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.rpc.Timeouts;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.Text;
+import org.hollowmere.upgrade.newsroom.NewsroomConverter;
+import org.hollowmere.upgrade.newsroom.OldFolder;
 
 /** A newsroom on a {@link Testnet}: hosts on its last three routers, an invitation, and one journalist's desk. */
 public record TestnetNewsroom(Testnet network) {
@@ -57,7 +58,7 @@ public record TestnetNewsroom(Testnet network) {
                 ? Administration.create(
                         administration(), "The Testnet Courier", HOSTS, Administration.DEFAULT_RETENTION_DAYS, today)
                 : OldFolder.isUnmigrated(administration())
-                        ? Administration.migrate(administration(), Optional.empty(), today)
+                        ? Administration.migrate(administration(), Optional.empty(), today, new NewsroomConverter())
                         : Administration.open(administration(), today);
         if (isNew) {
             admin.addJournalist(
@@ -90,12 +91,16 @@ public record TestnetNewsroom(Testnet network) {
     public void open() throws Problem {
         Path roster = new Folder(administration()).roster();
         try (ClientRouter router = ClientRouter.start(joining(), new byte[0]);
-                JournalistStore desk = JournalistStore.unlock(desk(), PASSPHRASE)) {
+                JournalistStore desk = JournalistStore.unlock(desk(), PASSPHRASE, new NewsroomConverter())) {
             desk.join(joining());
             HostGroup hosts = router.reach(desk.profile().invitation());
             List<String> notReady = List.of(Text.of("warning_incomplete"), Text.of("warning_catching_up"));
             long startedAt = System.nanoTime();
-            while (RosterPublication.publish(roster, hosts.network(), RosterPublication.Options.NONE)
+            while (RosterPublication.publish(
+                                            roster,
+                                            hosts.network(),
+                                            RosterPublication.Options.NONE,
+                                            new NewsroomConverter())
                                     .holders()
                                     .size()
                             < RosterFile.read(roster).seatings().size()

@@ -29,6 +29,7 @@ import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.host.HostedStore;
 import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.text.Problem;
+import org.hollowmere.upgrade.newsroom.NewsroomConverter;
 import org.jspecify.annotations.Nullable;
 
 /** Uses {@link Administration} as {@code hollowmere newsroom} does. They know the date, whatever their clock says. */
@@ -184,7 +185,8 @@ final class SimAdministrator extends Person {
                 var _ = RosterPublication.publish(
                         folder.folder().roster(),
                         dial(process).network(),
-                        new RosterPublication.Options(acceptLoss, Optional.empty()));
+                        new RosterPublication.Options(acceptLoss, Optional.empty()),
+                        new NewsroomConverter());
                 world.log.count("spare folders published");
             } catch (Problem e) {
                 told(e.what());
@@ -226,7 +228,8 @@ final class SimAdministrator extends Person {
         RosterPublication.Result result = RosterPublication.publish(
                 open().folder().roster(),
                 dial(process).network(),
-                new RosterPublication.Options(acceptLoss, Optional.empty()));
+                new RosterPublication.Options(acceptLoss, Optional.empty()),
+                new NewsroomConverter());
         signed = result.file();
         if (requireNonNull(spare).foundsUntil() > 0) spare = signed;
         List<Integer> numbers = world.hosts.stream()

@@ -17,6 +17,7 @@ import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.upgrade.newsroom.NewsroomConverter;
 import org.jspecify.annotations.Nullable;
 
 /** A real {@link NewsroomHost} on a simulated machine, and its operator. */
@@ -98,7 +99,7 @@ final class SimHost {
         SimProcess process = machine.launch();
         process.start(() -> {
             try {
-                var host = new NewsroomHost(machine.disk().folder(), key, QUOTA);
+                var host = new NewsroomHost(machine.disk().folder(), key, QUOTA, new NewsroomConverter());
                 var service = isHonest()
                         ? host
                         : new LyingHost(

@@ -38,6 +38,7 @@ import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.Text;
+import org.hollowmere.upgrade.newsroom.NewsroomConverter;
 import org.jspecify.annotations.Nullable;
 
 /** Uses {@link HostSync} as {@code hollowmere desk} does. */
@@ -262,7 +263,8 @@ final class SimJournalist extends Person {
     private void atDesk(String what, Work work) {
         if (card == null) return;
         start(what, process -> {
-            try (JournalistStore desk = JournalistStore.unlock(machine.disk().folder(), PASSPHRASE)) {
+            try (JournalistStore desk =
+                    JournalistStore.unlock(machine.disk().folder(), PASSPHRASE, new NewsroomConverter())) {
                 Invitation newest = world.administrator.invitation();
                 if (!newest.equals(requireNonNullElse(given, desk.profile().invitation()))) desk.follow(newest);
                 given = newest;

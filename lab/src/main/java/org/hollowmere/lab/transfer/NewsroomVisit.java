@@ -25,6 +25,7 @@ import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.UserLocale;
+import org.hollowmere.upgrade.newsroom.NewsroomConverter;
 
 /** A source who sends the payload, or a desk that fetches it, as a process of its own. It prints the seconds that this took. */
 public final class NewsroomVisit {
@@ -80,7 +81,8 @@ public final class NewsroomVisit {
     /** It then deletes the tip, so that the next is the only one again. */
     private static double fetch(HostGroup hosts, TestnetNewsroom newsroom, Payload payload)
             throws Problem, IOException {
-        try (JournalistStore desk = JournalistStore.unlock(newsroom.desk(), TestnetNewsroom.PASSPHRASE)) {
+        try (JournalistStore desk =
+                JournalistStore.unlock(newsroom.desk(), TestnetNewsroom.PASSPHRASE, new NewsroomConverter())) {
             var sync = new HostSync(desk, hosts);
             var _ = sync.sync();
             long began = System.nanoTime();

@@ -24,6 +24,7 @@ import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.store.wire.Suite;
 import org.hollowmere.text.Problem;
+import org.hollowmere.upgrade.newsroom.NewsroomConverter;
 
 /**
  * The people of verify/harness/newsroom/load/crowd.py. A process for each command would spend the machine on starting, so these keep
@@ -113,8 +114,10 @@ final class RealCrowd {
         var crowd = new RealCrowd(arguments[1]);
         var desks = new ArrayList<JournalistStore>();
         for (String folder : List.of(arguments).subList(4, arguments.length)) {
-            desks.add(
-                    JournalistStore.unlock(Path.of(folder), System.getenv().getOrDefault("HOLLOWMERE_PASSPHRASE", "")));
+            desks.add(JournalistStore.unlock(
+                    Path.of(folder),
+                    System.getenv().getOrDefault("HOLLOWMERE_PASSPHRASE", ""),
+                    new NewsroomConverter()));
             crowd.members.add(new RealJournalist(crowd, desks.getLast(), Path.of(arguments[2])));
         }
         Invitation invitation = desks.getFirst().profile().invitation();

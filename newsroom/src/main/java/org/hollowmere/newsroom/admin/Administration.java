@@ -21,7 +21,8 @@ import org.hollowmere.newsroom.format.RosterEntry.Renewal;
 import org.hollowmere.newsroom.format.RosterEntry.Statement;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.rpc.Invitations;
-import org.hollowmere.newsroom.upgrade.OldFolder;
+import org.hollowmere.newsroom.upgrade.Converter;
+import org.hollowmere.newsroom.upgrade.EarlierFolder;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.group.SeatKey;
@@ -108,14 +109,15 @@ public final class Administration {
      *
      * @param published the hosts' roster, if {@code publish} has found that it is not this folder's newest
      */
-    public static Administration migrate(Path path, Optional<Path> published, int today) throws Problem {
+    public static Administration migrate(Path path, Optional<Path> published, int today, Converter converter)
+            throws Problem {
         var folder = new Folder(path);
         Seed root = folder.readRootKey();
         folder.whileLocked(() -> {
-            OldFolder old = OldFolder.read(path, published);
+            EarlierFolder old = converter.readFolder(path, published);
             folder.checkSigned(root, old.newsroom());
             var statements = new ArrayList<Statement>();
-            RosterFile earlier = OldFolder.isUnmigrated(path) ? null : RosterFile.read(folder.roster());
+            RosterFile earlier = old.isMigrated() ? RosterFile.read(folder.roster()) : null;
             if (earlier != null) {
                 if (published.isEmpty() || earlier.foundsUntil() == 0)
                     throw new Problem(
@@ -128,7 +130,7 @@ public final class Administration {
             Seats hosts =
                     Seats.of(View.of(GroupId.of(root), old.seatings(root))).numberedAbove(old.lastHostNumber());
             var administration = new Administration(folder, root, firstFile(root, statements, hosts, today), today);
-            if (earlier != null) administration.keepReplacementsOf(earlier);
+            if (earlier != null) administration.keepReplacementsOf(earlier, converter);
             if (administration.file.seatings().size() == 1) administration.seat(1, false);
             administration.sign(List.of());
         });
@@ -270,7 +272,7 @@ public final class Administration {
     }
 
     /** A seating of an earlier migration holds if its seat has the same host in this one. A seized host with another seat is replaced again. */
-    private void keepReplacementsOf(RosterFile earlier) throws Problem {
+    private void keepReplacementsOf(RosterFile earlier, Converter converter) throws Problem {
         View now = file.hosts().held();
         boolean isRepeat = earlier.roster()
                 .all(Founding.class)
@@ -279,7 +281,7 @@ public final class Administration {
                 ? now
                 : View.of(
                         now.group(),
-                        OldFolder.read(folder.path(), Optional.empty()).seatings(root));
+                        converter.readFolder(folder.path(), Optional.empty()).seatings(root));
         Seats kept = earlier.hosts()
                 .without(it -> it.rank() == 0 || !before.hostIn(it.seat()).equals(now.hostIn(it.seat())));
         file = file.with(new Seats(now.merge(kept.held()), kept.pending(), kept.lastNumber())

@@ -11,12 +11,12 @@ import java.nio.file.Path;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.NewsroomId;
-import org.hollowmere.newsroom.upgrade.OldHostKey;
 import org.hollowmere.node.store.FileFormat;
 import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.host.HostedStore;
 import org.hollowmere.store.host.KeyFiles;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.wire.Encoding;
@@ -56,12 +56,10 @@ public record Folder(Path path) {
     }
 
     /** Where this host's key is, for a person. */
-    public String describeKey(Seating host) {
+    public String describeKey(Seating host, HostedStore.KeyParser parser) {
         Path file = hostKey(host.number());
         try {
-            if (OldHostKey.parseAny(Files.readString(file, ISO_8859_1))
-                    .address()
-                    .equals(host.host())) return file.toString();
+            if (parser.parse(Files.readString(file, ISO_8859_1)).address().equals(host.host())) return file.toString();
         } catch (NoSuchFileException _) {
             // Keys need not stay in the folder.
         } catch (IOException | Malformed _) {
@@ -127,11 +125,11 @@ public record Folder(Path path) {
         }
     }
 
-    /** Another host's key of the same number is left. */
+    /** Of one that has never started, and so is of today's form. Another host's key of the same number is left. */
     void deleteHostKey(Seating host) throws Problem {
         Path file = hostKey(host.number());
         try {
-            if (describeKey(host).equals(file.toString())) PrivateFiles.delete(file);
+            if (describeKey(host, SeatKey::parse).equals(file.toString())) PrivateFiles.delete(file);
         } catch (IOException e) {
             throw cannotUse(e);
         }

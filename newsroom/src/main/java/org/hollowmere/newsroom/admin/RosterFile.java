@@ -9,7 +9,6 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
-import org.hollowmere.newsroom.upgrade.OldRoster;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.node.store.SmallFiles;
 import org.hollowmere.store.group.GroupId;
@@ -33,7 +32,7 @@ public record RosterFile(Roster roster, Seats hosts, Optional<Warrant> warrant, 
     public static RosterFile read(Path file) throws Problem {
         try {
             byte[] bytes = SmallFiles.read(file, MAX_BYTES);
-            if (OldRoster.begins(bytes)) {
+            if (bytes.length > 0 && bytes[0] > 0 && bytes[0] < Roster.VERSION) {
                 throw new Problem(
                         file + " is from an earlier version of Hollowmere.",
                         "Run `hollowmere newsroom migrate` on the newsroom's folder, and then publish.");

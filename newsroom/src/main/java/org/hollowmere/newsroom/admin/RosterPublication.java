@@ -23,7 +23,8 @@ import org.hollowmere.newsroom.format.RosterEntry.Founding;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.Records;
-import org.hollowmere.newsroom.upgrade.OldHosts;
+import org.hollowmere.newsroom.upgrade.Converter;
+import org.hollowmere.newsroom.upgrade.Converter.Handover;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Cursor;
@@ -81,7 +82,7 @@ public final class RosterPublication implements AutoCloseable {
         timeouts = network.timeouts();
     }
 
-    public static Result publish(Path path, RpcTransport network, Options options) throws Problem {
+    public static Result publish(Path path, RpcTransport network, Options options, Converter converter) throws Problem {
         RosterFile file = RosterFile.read(path);
         var hosts = new ArrayList<>(file.seats().hosts());
         hosts.addAll(file.hosts().held().hosts());
@@ -92,7 +93,7 @@ public final class RosterPublication implements AutoCloseable {
             hosts.addAll(newer.hosts());
         }
         try (var publication = new RosterPublication(network, file.roster().newsroom(), hosts)) {
-            return publication.publish(path, file, options.acceptLoss);
+            return publication.publish(path, file, options.acceptLoss, converter);
         } catch (IOException _) {
             throw Text.problem("no_network");
         }
@@ -129,14 +130,15 @@ public final class RosterPublication implements AutoCloseable {
         group.close();
     }
 
-    private Result publish(Path path, RosterFile file, boolean acceptLoss) throws Problem, IOException {
+    private Result publish(Path path, RosterFile file, boolean acceptLoss, Converter converter)
+            throws Problem, IOException {
         Today today = group.network().today();
         Roster own = file.roster();
         checkDates(own.renewal(), today.network());
         long origin = own.all(Founding.class).findFirst().orElseThrow().origin();
-        OldHosts handover = file.isUnpublishedMigration()
-                ? OldHosts.collect(group.network(), file.seats(), origin, path.resolveSibling("roster-of-hosts"))
-                : OldHosts.NONE;
+        Handover handover = file.isUnpublishedMigration()
+                ? converter.askHosts(group.network(), file.seats(), origin, path.resolveSibling("roster-of-hosts"))
+                : Handover.NONE;
         RosterFile checked = handover.isOver() ? withPublishedHosts(path, file) : file;
         new Opening(group, checked).run(today.network() < file.foundsUntil() && handover.isWhole(), acceptLoss);
 

@@ -11,8 +11,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.upgrade.OldDirectory;
-import org.hollowmere.newsroom.upgrade.OldHostFolder;
+import org.hollowmere.newsroom.upgrade.Converter;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.host.StoreHost;
 import org.hollowmere.store.platform.Futures;
@@ -47,7 +46,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     private final StoreHost store;
     private final NewsroomPolicy policy;
-    private final OldHostFolder old;
+    private final Converter.EarlierHost old;
     private final Signal due = Signal.raised();
     private final OperatorWarnings warnings = new OperatorWarnings();
     private volatile Optional<NewsroomStatus> status = Optional.empty();
@@ -61,9 +60,9 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private boolean sweepFailed;
 
     /** Quick at any size. It fails if the folder is another newsroom's or another version's. */
-    public NewsroomHost(Path folder, SeatKey key, long quota) throws IOException {
+    public NewsroomHost(Path folder, SeatKey key, long quota, Converter converter) throws IOException {
         policy = new NewsroomPolicy(key, quota, this::onChange);
-        old = new OldHostFolder(folder, NewsroomId.of(key.view().group()));
+        old = converter.openHost(folder, NewsroomId.of(key.view().group()));
         store = new StoreHost(folder, key, policy, quota, old::importMail);
     }
 
@@ -89,9 +88,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     @Override
     public byte[] answer(Address caller, byte[] request) {
-        return OldDirectory.isRequest(request)
-                ? old.answer(policy.roster().isPresent())
-                : store.answer(caller, request);
+        return old.answer(request, policy.roster().isPresent()).orElseGet(() -> store.answer(caller, request));
     }
 
     @Override

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.ItemId;
-import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.NewsroomId;
@@ -17,14 +16,14 @@ import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.Vault.Kind;
-import org.hollowmere.newsroom.upgrade.OldDesk;
-import org.hollowmere.newsroom.upgrade.OldDesk.KeptLetter;
-import org.hollowmere.newsroom.upgrade.OldDesk.ThreadLabels;
-import org.hollowmere.newsroom.upgrade.OldRoster;
+import org.hollowmere.newsroom.upgrade.Converter;
+import org.hollowmere.newsroom.upgrade.EarlierDesk;
+import org.hollowmere.newsroom.upgrade.EarlierDesk.KeptLetter;
+import org.hollowmere.newsroom.upgrade.EarlierDesk.ThreadLabels;
 import org.hollowmere.store.wire.Encoding;
 
-/** Rewrites an {@link OldDesk}'s records in today's form, in one transaction. Ids do not change, so attachments stay where they are. */
-record DeskUpgrade(Vault vault, NewsroomId newsroom) {
+/** Rewrites an {@link EarlierDesk}'s records in today's form, in one transaction. Ids do not change, so attachments stay where they are. */
+record DeskUpgrade(Vault vault, NewsroomId newsroom, Converter converter) {
     private record Place(ItemId id, ThreadId thread, boolean isTip, long arrivalOfThread, int day, long position) {
         static final Comparator<Place> ORDER = Comparator.comparingLong(Place::arrivalOfThread)
                 .thenComparingInt(Place::day)
@@ -36,8 +35,8 @@ record DeskUpgrade(Vault vault, NewsroomId newsroom) {
         vault.upgrade(() -> {
             rewriteLetters(rewriteLabels());
             rewriteOutbox();
-            var prekeys = new ArrayList<OldDesk.Prekey>();
-            vault.forEach(Kind.PREKEY, record -> prekeys.add(OldDesk.Prekey.read(record)));
+            var prekeys = new ArrayList<EarlierDesk.Prekey>();
+            vault.forEach(Kind.PREKEY, record -> prekeys.add(converter.desk().prekey(record)));
             Keyring.adopt(vault, prekeys);
             if (vault.hasAny(Kind.LOST_MAIL)) new StoredWarnings(vault).raise(StoredWarnings.Topic.MAY_HAVE_LOST);
         });
@@ -46,7 +45,8 @@ record DeskUpgrade(Vault vault, NewsroomId newsroom) {
     /** A file whose header was destroyed is mended with today's version. No old desk has a chain. */
     private boolean hasOldRecords() throws IOException {
         return !vault.hasAny(Kind.CHAIN)
-                && (hasOneLike(Kind.PREKEY, OldDesk.Prekey::read) || hasOneLike(Kind.LETTER, KeptLetter::read));
+                && (hasOneLike(Kind.PREKEY, in -> converter.desk().prekey(in))
+                        || hasOneLike(Kind.LETTER, in -> converter.desk().letter(in)));
     }
 
     private boolean hasOneLike(Kind kind, Encoding.Reader<?> form) throws IOException {
@@ -65,7 +65,7 @@ record DeskUpgrade(Vault vault, NewsroomId newsroom) {
     private Map<ThreadId, ThreadLabels> rewriteLabels() throws IOException {
         var all = new HashMap<ThreadId, ThreadLabels>();
         vault.forEach(Kind.LABELS, record -> {
-            ThreadLabels old = ThreadLabels.read(record);
+            ThreadLabels old = converter.desk().labels(record);
             all.put(old.thread(), old);
             Inbox.save(vault, old.thread(), new Labels(old.starred(), old.name(), old.draft(), old.draftHadFiles(), 0));
         });
@@ -76,7 +76,7 @@ record DeskUpgrade(Vault vault, NewsroomId newsroom) {
     private void rewriteLetters(Map<ThreadId, ThreadLabels> labels) throws IOException {
         var places = new ArrayList<Place>();
         vault.forEach(Kind.LETTER, record -> {
-            KeptLetter old = KeptLetter.read(record);
+            KeptLetter old = converter.desk().letter(record);
             Letter letter = old.letter();
             ThreadId thread = letter.thread().id();
             long arrival = labels.containsKey(thread) ? labels.get(thread).arrival() : 0;
@@ -90,7 +90,9 @@ record DeskUpgrade(Vault vault, NewsroomId newsroom) {
         }
         long arrival = 0;
         for (Place place : places) {
-            KeptLetter old = vault.get(Kind.LETTER, place.id, KeptLetter::read).orElseThrow();
+            KeptLetter old = vault.get(
+                            Kind.LETTER, place.id, in -> converter.desk().letter(in))
+                    .orElseThrow();
             StoredLetter letter = new StoredLetter(
                             place.id, old.author(), Set.of(), old.tombstone(), old.letter(), SeenTips.UNKNOWN)
                     .withArrival(++arrival)
@@ -103,12 +105,12 @@ record DeskUpgrade(Vault vault, NewsroomId newsroom) {
 
     private void rewriteOutbox() throws IOException {
         var outbox = new Outbox(vault, newsroom);
-        List<JournalistId> readers = vault.get(Kind.ROSTER, null, OldRoster::read).stream()
-                .flatMap(roster -> roster.terms().journalists().stream())
-                .map(Journalist::id)
-                .toList();
+        List<JournalistId> readers = vault.get(Kind.ROSTER, null, converter.desk()::roster)
+                .map(EarlierDesk.Members::journalists)
+                .orElse(List.of());
         vault.forEach(
-                Kind.OUTBOX, record -> outbox.add(new Outbox.Reply(OldDesk.unsentReply(record, newsroom), readers)));
-        vault.forEach(Kind.TOMBSTONE, record -> outbox.add(OldDesk.unsentTombstone(record)));
+                Kind.OUTBOX,
+                record -> outbox.add(new Outbox.Reply(converter.desk().unsentReply(record, newsroom), readers)));
+        vault.forEach(Kind.TOMBSTONE, record -> outbox.add(converter.desk().unsentTombstone(record)));
     }
 }

@@ -21,6 +21,7 @@ import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.WitnessStore;
+import org.hollowmere.newsroom.upgrade.Converter;
 import org.hollowmere.node.network.KnownNetwork;
 import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
@@ -39,6 +40,7 @@ public final class JournalistStore implements AutoCloseable {
     private final Path folder;
     private final Closeable lock;
     private final Vault vault;
+    private final Converter converter;
     private final Keyring keyring;
     private final AttachmentStore attachments;
     private final Inbox inbox;
@@ -46,14 +48,15 @@ public final class JournalistStore implements AutoCloseable {
     private volatile Profile profile;
     private volatile KnownNetwork network = KnownNetwork.NONE;
 
-    private JournalistStore(Path folder, Closeable lock, Vault vault) throws IOException {
+    private JournalistStore(Path folder, Closeable lock, Vault vault, Converter converter) throws IOException {
+        this.converter = converter;
         this.folder = folder;
         this.lock = lock;
         this.vault = vault;
         profile = vault.get(Vault.Kind.PROFILE, null, Profile::read)
                 .orElseThrow(() -> new IOException("the record of its keys is damaged"));
         NewsroomId newsroom = profile.invitation().newsroom();
-        new DeskUpgrade(vault, newsroom).runIfDue();
+        new DeskUpgrade(vault, newsroom, converter).runIfDue();
         warnings = new StoredWarnings(vault);
         keyring = new Keyring(vault, warnings);
         attachments = new AttachmentStore(folder.resolve(FILES), vault, newsroom, warnings);
@@ -92,7 +95,7 @@ public final class JournalistStore implements AutoCloseable {
         }
     }
 
-    public static JournalistStore unlock(Path folder, String passphrase) throws Problem {
+    public static JournalistStore unlock(Path folder, String passphrase, Converter converter) throws Problem {
         checkExists(folder);
         var opened = new ArrayDeque<Closeable>();
         try {
@@ -104,7 +107,7 @@ public final class JournalistStore implements AutoCloseable {
                 throw misread ? Text.problem("misread_passphrase") : Text.problem("wrong_passphrase");
             }
             opened.push(vault);
-            var desk = new JournalistStore(folder, opened.getLast(), vault);
+            var desk = new JournalistStore(folder, opened.getLast(), vault, converter);
             BackupDraft.eraseLeftover(desk);
             opened.clear();
             return desk;
@@ -119,7 +122,7 @@ public final class JournalistStore implements AutoCloseable {
      * For a removed desk, whose owner may be hostile. Unlocking erases leftovers, and so whatever a link in their place
      * leads to.
      */
-    public static JournalistStore unlockFormer(Path folder, String passphrase) throws Problem {
+    public static JournalistStore unlockFormer(Path folder, String passphrase, Converter converter) throws Problem {
         checkExists(folder);
         try (var files = Files.list(folder)) {
             for (Path file : files.toList()) {
@@ -128,7 +131,7 @@ public final class JournalistStore implements AutoCloseable {
         } catch (IOException e) {
             throw diskProblem(folder, e);
         }
-        return unlock(folder, passphrase);
+        return unlock(folder, passphrase, converter);
     }
 
     /** For a desk with a {@link MisreadPassphrase}. A typing mistake would become its passphrase, so ask twice. */
@@ -292,6 +295,10 @@ public final class JournalistStore implements AutoCloseable {
 
     Path folder() {
         return folder;
+    }
+
+    Converter converter() {
+        return converter;
     }
 
     Vault vault() {

@@ -22,7 +22,7 @@ import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
-import org.hollowmere.newsroom.upgrade.OldDesk;
+import org.hollowmere.newsroom.upgrade.EarlierDesk;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Today;
@@ -104,10 +104,10 @@ final class Keyring {
     }
 
     /** Replaces a desk's prekeys of format 1, and begins the chain where they end. */
-    static void adopt(Vault vault, List<OldDesk.Prekey> prekeys) throws IOException {
+    static void adopt(Vault vault, List<EarlierDesk.Prekey> prekeys) throws IOException {
         var newest = new TreeMap<Integer, Integer>();
         prekeys.forEach(old -> newest.merge(old.week(), old.generation(), Math::max));
-        for (OldDesk.Prekey old : prekeys) {
+        for (EarlierDesk.Prekey old : prekeys) {
             boolean wins = old.generation() == requireNonNull(newest.get(old.week()));
             vault.delete(Vault.Kind.PREKEY, old.seed());
             vault.put(

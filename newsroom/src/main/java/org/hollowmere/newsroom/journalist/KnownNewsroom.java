@@ -14,7 +14,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.rpc.HostGroup;
-import org.hollowmere.newsroom.upgrade.OldRoster;
+import org.hollowmere.newsroom.upgrade.EarlierDesk;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.group.Seating;
@@ -81,7 +81,8 @@ record KnownNewsroom(JournalistStore desk, HostGroup hosts) {
             desk.vault().delete(Vault.Kind.INVITATION, null);
         }
         if (!hosts.client().view().runs().isEmpty()) return;
-        Optional<OldRoster> old = desk.vault().get(Vault.Kind.ROSTER, null, OldRoster::read);
+        Optional<EarlierDesk.Members> old = desk.vault()
+                .get(Vault.Kind.ROSTER, null, in -> desk.converter().desk().roster(in));
         if (old.isPresent()
                 && !old.get().hosts().equals(desk.profile().invitation().hosts()))
             hosts.follow(old.get().hosts());

@@ -20,7 +20,7 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.newsroom.upgrade.OldDesk;
+import org.hollowmere.newsroom.upgrade.EarlierDesk;
 import org.hollowmere.node.sqlite.RowScanner;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.sql.VaultKey;
@@ -301,7 +301,7 @@ final class Vault implements Closeable {
     }
 
     private static int versionOf(Path file) throws IOException {
-        return Database.versionAmong(file, VERSION, OldDesk.VAULT_VERSION);
+        return Database.versionAmong(file, VERSION, EarlierDesk.VAULT_VERSION);
     }
 
     private static @Nullable Database tryOpen(Path file) throws IOException {

@@ -1,5 +1,2 @@
-/**
- * Reads what earlier releases stored, and turns it into today's formats. No other package knows those formats, and
- * nothing here talks to an earlier program.
- */
+/** What the newsroom needs to know of the data that earlier releases stored. The module {@code upgrade} reads their formats. */
 package org.hollowmere.newsroom.upgrade;

@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.newsroom.upgrade.OldHostKey;
-import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
 
@@ -46,11 +44,5 @@ class TypingTest {
             assertThatThrownBy(() -> Invitation.parse(wrong)).isInstanceOf(Malformed.class);
             assertThatThrownBy(() -> Invitation.parse(cut)).isInstanceOf(Malformed.class);
         }
-    }
-
-    @Test
-    void aHostKeyOfAnotherVersionIsNotCalledTruncated() {
-        String old = Encoding.armour("hollowmere:host-secret:", new byte[] {4, 0});
-        assertThatThrownBy(() -> OldHostKey.parseAny(old)).hasMessageContaining("another version");
     }
 }

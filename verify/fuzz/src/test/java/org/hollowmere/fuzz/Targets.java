@@ -36,11 +36,11 @@ import org.hollowmere.mail.hosts.HostedMailTarget;
 import org.hollowmere.newsroom.NewsroomTarget;
 import org.hollowmere.newsroom.format.SignedRecordTarget;
 import org.hollowmere.newsroom.journalist.LetterCostTarget;
-import org.hollowmere.newsroom.upgrade.OldFormatTarget;
 import org.hollowmere.node.bridge.BridgeFileTarget;
 import org.hollowmere.node.bridge.BridgeHttpTarget;
 import org.hollowmere.node.bridge.BridgeTarget;
 import org.hollowmere.store.disk.StoreTarget;
+import org.hollowmere.upgrade.newsroom.OldFormatTarget;
 
 /** Every target. Its corpus is in {@code fuzz/corpus}, under its name. */
 @SuppressWarnings("ImmutableEnumChecker") // A constructor has no state.

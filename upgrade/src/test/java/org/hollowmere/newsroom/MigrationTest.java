@@ -38,9 +38,6 @@ import org.hollowmere.newsroom.host.NewsroomPolicy;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
-import org.hollowmere.newsroom.upgrade.OldHostFolder;
-import org.hollowmere.newsroom.upgrade.OldHostKey;
-import org.hollowmere.newsroom.upgrade.OldRoster;
 import org.hollowmere.node.store.FileFormat;
 import org.hollowmere.store.FaultyDisk;
 import org.hollowmere.store.Polling;
@@ -57,6 +54,9 @@ import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Disks;
 import org.hollowmere.text.Problem;
+import org.hollowmere.upgrade.newsroom.NewsroomConverter;
+import org.hollowmere.upgrade.newsroom.OldHostKey;
+import org.hollowmere.upgrade.newsroom.OldRoster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +75,12 @@ class MigrationTest {
     private Path root;
 
     private int day;
+
+    @Test
+    void aHostKeyOfAnotherVersionIsNotCalledTruncated() {
+        String old = Encoding.armour("hollowmere:host-secret:", new byte[] {4, 0});
+        assertThatThrownBy(() -> OldHostKey.parseAny(old)).hasMessageContaining("another version");
+    }
 
     @Test
     void hostsDesksBackupsInvitationsAndPhrasesCarryOn() throws Exception {
@@ -262,7 +268,11 @@ class MigrationTest {
             assertThatThrownBy(newsroom::publish).hasMessageContaining("is not the one that was migrated");
             assertThat(newsroom.recordsAt(1, NewsroomRecord.Kind.ROSTER_ENTRY)).isEmpty();
 
-            Administration.migrate(root.resolve("admin"), Optional.of(root.resolve("admin/roster-of-hosts")), day);
+            Administration.migrate(
+                    root.resolve("admin"),
+                    Optional.of(root.resolve("admin/roster-of-hosts")),
+                    day,
+                    new NewsroomConverter());
             newsroom.publish();
             assertThat(newsroom.publishedJournalists()).containsExactly("Ada", "Ben");
         }
@@ -279,12 +289,12 @@ class MigrationTest {
         Address seized = OldHostKey.parseAny(Files.readString(folder.resolve("host-2.key")))
                 .address();
         outnumberWithVersion2(folder, 9, hasAnotherSeatThere ? List.of(seized) : List.of(first, seized));
-        Administration admin = Administration.migrate(folder, Optional.empty(), day);
+        Administration admin = Administration.migrate(folder, Optional.empty(), day, new NewsroomConverter());
         int successor = admin.replaceHost("2", Leaving.SEIZED);
 
         for (int times = 0; times < 2; times++) {
-            RosterFile file =
-                    Administration.migrate(folder, Optional.of(ofHosts), day).file();
+            RosterFile file = Administration.migrate(folder, Optional.of(ofHosts), day, new NewsroomConverter())
+                    .file();
 
             assertThat(file.hosts().held().hosts()).hasSize(2).contains(first).doesNotContain(seized);
             assertThat(file.seats()).isEqualTo(file.hosts().held());
@@ -300,9 +310,13 @@ class MigrationTest {
         try (FakeNewsroom newsroom = migrate()) {
             newsroom.startAndImport(2);
             newsroom.publish();
-            Administration spare = Administration.migrate(root.resolve("spare"), Optional.empty(), day);
+            Administration spare =
+                    Administration.migrate(root.resolve("spare"), Optional.empty(), day, new NewsroomConverter());
             assertThatThrownBy(() -> RosterPublication.publish(
-                            spare.folder().roster(), newsroom.network.join(), RosterPublication.Options.NONE))
+                            spare.folder().roster(),
+                            newsroom.network.join(),
+                            RosterPublication.Options.NONE,
+                            new NewsroomConverter()))
                     .hasMessageContaining("Another copy of the folder has been migrated");
 
             // Even if a hostile host gets hold of the spare's entries.
@@ -335,11 +349,14 @@ class MigrationTest {
             newsroom.publish();
             newsroom.start(newsroom.admin.addHost());
             newsroom.awaitCaughtUp();
-            Administration spare = Administration.migrate(folder, Optional.empty(), day);
+            Administration spare = Administration.migrate(folder, Optional.empty(), day, new NewsroomConverter());
             int successor = spare.replaceHost("1", Leaving.SEIZED);
 
             assertThatThrownBy(() -> RosterPublication.publish(
-                            spare.folder().roster(), newsroom.network.join(), RosterPublication.Options.NONE))
+                            spare.folder().roster(),
+                            newsroom.network.join(),
+                            RosterPublication.Options.NONE,
+                            new NewsroomConverter()))
                     .isInstanceOf(Problem.class);
             assertThat(SeatKey.parse(Files.readString(spare.folder().hostKey(successor)))
                             .view()
@@ -347,9 +364,12 @@ class MigrationTest {
                     .doesNotContain(removed);
 
             Files.copy(folder.resolve("roster.old"), folder.resolve("roster"), StandardCopyOption.REPLACE_EXISTING);
-            Administration.migrate(folder, Optional.empty(), day);
+            Administration.migrate(folder, Optional.empty(), day, new NewsroomConverter());
             assertThatThrownBy(() -> RosterPublication.publish(
-                            spare.folder().roster(), newsroom.network.join(), RosterPublication.Options.NONE))
+                            spare.folder().roster(),
+                            newsroom.network.join(),
+                            RosterPublication.Options.NONE,
+                            new NewsroomConverter()))
                     .hasMessageContaining("Another copy of the folder has been migrated");
             for (int host = 1; host <= 3; host++)
                 assertThat(newsroom.host(host).store().standing().view().hosts())
@@ -363,16 +383,17 @@ class MigrationTest {
         Path folder = root.resolve("admin");
         for (String step : List.of("roster.old", "roster")) {
             Path obstacle = Files.createDirectories(folder.resolve(step + ".draft/in the way"));
-            assertThatThrownBy(() -> Administration.migrate(folder, Optional.empty(), day))
+            assertThatThrownBy(() -> Administration.migrate(folder, Optional.empty(), day, new NewsroomConverter()))
                     .isInstanceOf(Problem.class);
             assertThat(folder.resolve("roster")).hasSameBinaryContentAs(DATA.resolve("hosts-2/admin/roster"));
             Files.delete(obstacle);
         }
-        Roster roster = Administration.migrate(folder, Optional.empty(), day).roster();
+        Roster roster = Administration.migrate(folder, Optional.empty(), day, new NewsroomConverter())
+                .roster();
         assertThat(roster.all(RosterEntry.Dismissal.class))
                 .map(each -> each.journalist().name())
                 .containsExactly("Carl");
-        assertThatThrownBy(() -> Administration.migrate(folder, Optional.empty(), day))
+        assertThatThrownBy(() -> Administration.migrate(folder, Optional.empty(), day, new NewsroomConverter()))
                 .hasMessageContaining("migrated already");
     }
 
@@ -416,7 +437,7 @@ class MigrationTest {
     void theKeyOfAnotherNewsroomImportsAndErasesNothing() throws Exception {
         copy(2);
         SeatKey other = OldHostKey.parseAny(Files.readString(DATA.resolve("hosts-1/admin/host-1.key")));
-        assertThatThrownBy(() -> new NewsroomHost(root.resolve("host-2"), other, 1L << 30))
+        assertThatThrownBy(() -> new NewsroomHost(root.resolve("host-2"), other, 1L << 30, new NewsroomConverter()))
                 .hasMessageContaining("this host key");
         assertThat(root.resolve("host-2/host.db")).hasSameBinaryContentAs(DATA.resolve("hosts-2/host-2/host.db"));
         assertThat(Shelf.fileIn(root.resolve("host-2"))).doesNotExist();
@@ -456,7 +477,11 @@ class MigrationTest {
     }
 
     private FakeNewsroom migrate() throws Problem {
-        return FakeNewsroom.notStarted(root, Administration.migrate(root.resolve("admin"), Optional.empty(), day), day);
+        return FakeNewsroom.notStarted(
+                root,
+                Administration.migrate(root.resolve("admin"), Optional.empty(), day, new NewsroomConverter()),
+                day,
+                new NewsroomConverter());
     }
 
     private SourceKeys source(FakeNewsroom newsroom) throws Exception {
@@ -493,7 +518,8 @@ class MigrationTest {
     /** What the store holds afterwards, each record verified as another host would, and the host's answer to `publish`. */
     private static Set<String> importAll(Path folder, SeatKey key) throws Exception {
         var policy = new NewsroomPolicy(key, 1L << 30, () -> {});
-        var old = new OldHostFolder(folder, NewsroomId.of(key.view().group()));
+        var old = new NewsroomConverter()
+                .openHost(folder, NewsroomId.of(key.view().group()));
         var contents = new HashSet<String>();
         try (var shelf = new Shelf(folder, key.view().group(), key.address(), policy, 1L << 30, () -> {})) {
             old.importMail(new Importer(shelf));
@@ -503,7 +529,7 @@ class MigrationTest {
                         + shelf.read(disk -> disk.holding(line.id())).chunks() + " chunks");
             }
         }
-        contents.add(HexFormat.of().formatHex(old.answer(false)));
+        contents.add(HexFormat.of().formatHex(old.answer(new byte[] {0}, false).orElseThrow()));
         assertThatOnlyAnEmptyOldDatabaseIsLeft(folder);
         assertThat(Disks.files(folder)).noneMatch(file -> file.startsWith(folder.resolve("files")));
         return contents;

@@ -1,4 +1,4 @@
-package org.hollowmere.newsroom.upgrade;
+package org.hollowmere.upgrade.newsroom;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
+import org.hollowmere.newsroom.upgrade.Converter.Handover;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.rpc.RpcTransport;
@@ -20,21 +21,11 @@ import org.hollowmere.text.Problem;
 /**
  * What the hosts held before they were upgraded, for the first {@code publish} after {@code migrate}. A copy of the folder
  * may be out of date, and rosters of version 2 do not show that, so only the very roster that the hosts had is migrated.
- *
- * @param prekeys so that sources can write before any desk has been opened
- * @param isWhole whether at most one of the old hosts lacks its disk, so that no confirmed mail can be missing
- * @param isOver whether a migration has been published already, perhaps from another copy of the folder
  */
-public record OldHosts(List<WeeklyPrekey> prekeys, boolean isWhole, boolean isOver) {
-    public static final OldHosts NONE = new OldHosts(List.of(), true, false);
+final class OldHosts {
+    private OldHosts() {}
 
-    /**
-     * Asks the hosts, and fails unless they all answer and have the roster that was migrated.
-     *
-     * @param origin of the founding that is about to be published
-     * @param saveAs where the hosts' roster is put, if it is another
-     */
-    public static OldHosts collect(RpcTransport network, View seats, long origin, Path saveAs)
+    static Handover collect(RpcTransport network, View seats, long origin, Path saveAs)
             throws Problem, InterruptedIOException {
         Map<Address, OldDirectory.Answer> answers = OldDirectory.ask(
                 network,
@@ -45,7 +36,7 @@ public record OldHosts(List<WeeklyPrekey> prekeys, boolean isWhole, boolean isOv
         List<WeeklyPrekey> prekeys =
                 stored.stream().flatMap(it -> it.prekeys().stream()).toList();
         if (answers.values().stream().filter(OldDirectory.Answer::hasRoster).count() > 1)
-            return new OldHosts(prekeys, false, true);
+            return new Handover(prekeys, false, true);
 
         OldDirectory newest = stored.stream()
                 .max(Comparator.<OldDirectory>comparingInt(
@@ -63,12 +54,12 @@ public record OldHosts(List<WeeklyPrekey> prekeys, boolean isWhole, boolean isOv
                             + " hosts did not answer, or are still importing their mail, so nothing was published.",
                     "Upgrade and start every host. If one is gone for good, run `hollowmere newsroom replace-host`, and start the new one.");
         }
-        if (newest == null) return new OldHosts(prekeys, false, false);
+        if (newest == null) return new Handover(prekeys, false, false);
         long lacking = newest.roster().hosts().stream()
                 .filter(host -> !answers.containsKey(host)
                         || requireNonNull(answers.get(host)).stored().isEmpty())
                 .count();
-        return new OldHosts(prekeys, lacking <= 1, false);
+        return new Handover(prekeys, lacking <= 1, false);
     }
 
     private static Problem differs(OldDirectory theirs, Path saveAs) {

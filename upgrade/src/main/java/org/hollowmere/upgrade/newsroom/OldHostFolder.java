@@ -1,4 +1,4 @@
-package org.hollowmere.newsroom.upgrade;
+package org.hollowmere.upgrade.newsroom;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -21,6 +21,7 @@ import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.newsroom.upgrade.Converter;
 import org.hollowmere.node.sqlite.RowScanner;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.disk.Importer;
@@ -34,7 +35,7 @@ import org.hollowmere.store.wire.Encoding;
  * The import reads the database's pages and none of its indexes, and takes what verifies, so damage costs only what it has
  * touched. The old files are erased last, so an import that is cut short is simply done again.
  */
-public final class OldHostFolder {
+final class OldHostFolder implements Converter.EarlierHost {
     /** Of 15ca741, and of 557cbaf4. */
     private static final int EARLY = 1;
 
@@ -68,8 +69,7 @@ public final class OldHostFolder {
 
     private volatile boolean isDone;
 
-    /** Quick at any size. It fails, and changes nothing, if the folder is plainly another newsroom's or version's. */
-    public OldHostFolder(Path folder, NewsroomId newsroom) throws IOException {
+    OldHostFolder(Path folder, NewsroomId newsroom) throws IOException {
         records = new Records(newsroom);
         database = folder.resolve("host.db");
         chunks = folder.resolve("files");
@@ -88,8 +88,13 @@ public final class OldHostFolder {
         }
     }
 
-    /** The response to {@link OldDirectory}'s request. It is empty until the import is done. */
-    public byte[] answer(boolean hasRoster) {
+    @Override
+    public Optional<byte[]> answer(byte[] request, boolean hasRoster) {
+        return OldDirectory.isRequest(request) ? Optional.of(answer(hasRoster)) : Optional.empty();
+    }
+
+    /** It is empty until the import is done. */
+    private byte[] answer(boolean hasRoster) {
         try {
             if (isDone)
                 return OldDirectory.response(
@@ -101,6 +106,7 @@ public final class OldHostFolder {
     }
 
     /** The disk still counts as empty afterwards, until {@code publish} founds the group or the host has caught up. */
+    @Override
     public void importMail(Importer importer) throws IOException {
         if (!Database.isAbsent(database) && version() != CONVERTED) {
             rollBack();

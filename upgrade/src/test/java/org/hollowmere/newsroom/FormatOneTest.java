@@ -18,6 +18,7 @@ import org.hollowmere.newsroom.journalist.Labels;
 import org.hollowmere.newsroom.journalist.StoredLetter;
 import org.hollowmere.testing.Disks;
 import org.hollowmere.text.Text;
+import org.hollowmere.upgrade.newsroom.NewsroomConverter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,7 +44,10 @@ class FormatOneTest {
         Disks.copy(Path.of("src/test/resources/upgrade", commit), root);
         int day = Integer.parseInt(Files.readString(root.resolve("day")));
         newsroom = FakeNewsroom.notStarted(
-                root, Administration.migrate(root.resolve("admin"), Optional.empty(), day), day);
+                root,
+                Administration.migrate(root.resolve("admin"), Optional.empty(), day, new NewsroomConverter()),
+                day,
+                new NewsroomConverter());
         newsroom.startAndImport(2);
         newsroom.publish();
         newsroom.awaitCaughtUp();

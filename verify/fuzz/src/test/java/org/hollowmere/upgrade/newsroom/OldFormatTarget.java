@@ -1,4 +1,4 @@
-package org.hollowmere.newsroom.upgrade;
+package org.hollowmere.upgrade.newsroom;
 
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
@@ -19,11 +19,11 @@ public final class OldFormatTarget implements Target {
             case 0 -> use(OldRoster.read(stored));
             case 1 -> use(OldDirectory.read(stored, newsroom).roster());
             case 2 -> OldHostKey.parseAny(Encoding.armour("hollowmere:host-secret:", stored.rest()));
-            case 3 -> OldDesk.KeptLetter.read(stored);
-            case 4 -> OldDesk.Prekey.read(stored);
-            case 5 -> OldDesk.ThreadLabels.read(stored);
-            case 6 -> OldDesk.unsentReply(stored, newsroom);
-            default -> OldDesk.unsentTombstone(stored);
+            case 3 -> new OldDesk().letter(stored);
+            case 4 -> new OldDesk().prekey(stored);
+            case 5 -> new OldDesk().labels(stored);
+            case 6 -> new OldDesk().unsentReply(stored, newsroom);
+            default -> new OldDesk().unsentTombstone(stored);
         }
     }
 

@@ -6,6 +6,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.testing.Disks;
+import org.hollowmere.upgrade.newsroom.NewsroomConverter;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,7 +22,7 @@ class DamagedOldDeskTest {
             file.write(new byte[100]);
         }
 
-        try (JournalistStore desk = JournalistStore.unlock(folder, FakeNewsroom.PASSPHRASE)) {
+        try (JournalistStore desk = JournalistStore.unlock(folder, FakeNewsroom.PASSPHRASE, new NewsroomConverter())) {
             assertThat(FakeNewsroom.texts(desk)).contains("first", "a reply", "second");
         }
     }

@@ -1,4 +1,4 @@
-package org.hollowmere.newsroom.upgrade;
+package org.hollowmere.upgrade.newsroom;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -1,4 +1,4 @@
-package org.hollowmere.newsroom.upgrade;
+package org.hollowmere.upgrade.newsroom;
 
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package org.hollowmere.newsroom.upgrade;
+package org.hollowmere.upgrade.newsroom;
 
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.ItemFormat;

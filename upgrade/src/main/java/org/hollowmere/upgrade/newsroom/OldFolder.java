@@ -1,4 +1,4 @@
-package org.hollowmere.newsroom.upgrade;
+package org.hollowmere.upgrade.newsroom;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
@@ -30,13 +30,14 @@ import org.hollowmere.newsroom.format.RosterEntry.Founding;
 import org.hollowmere.newsroom.format.RosterEntry.Hiring;
 import org.hollowmere.newsroom.format.RosterEntry.Renewal;
 import org.hollowmere.newsroom.format.RosterEntry.Statement;
+import org.hollowmere.newsroom.upgrade.EarlierFolder;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.text.Problem;
 
 /** An administrator's folder of 179b17f6 or earlier, and the entries and seatings that say the same. */
-public final class OldFolder {
+public final class OldFolder implements EarlierFolder {
     private static final String ROSTER = "roster";
     private static final String KEPT = "roster.old";
 
@@ -65,7 +66,6 @@ public final class OldFolder {
         return OldRoster.begins(bytesOf(folder.resolve(ROSTER)));
     }
 
-    /** If a file with the hosts' roster is given, that is migrated in place of the folder's newest. */
     public static OldFolder read(Path folder, Optional<Path> published) throws Problem {
         Path own = folder.resolve(isUnmigrated(folder) ? ROSTER : KEPT);
         if (Files.notExists(own)) throw new Problem(folder + " is of this version already.", "Nothing was changed.");
@@ -79,11 +79,17 @@ public final class OldFolder {
         return new OldFolder(folder, bytes, history, base);
     }
 
+    @Override
     public NewsroomId newsroom() {
         return base.newsroom();
     }
 
-    /** Before the file is replaced, since a migration may have to be done again from the hosts' roster. */
+    @Override
+    public boolean isMigrated() throws Problem {
+        return !isUnmigrated(path);
+    }
+
+    @Override
     public void keepRosters() throws Problem {
         try {
             PrivateFiles.replace(path.resolve(KEPT), rosterFile);
@@ -96,6 +102,7 @@ public final class OldFolder {
      * Hires those whom the roster and all its forks name, and whom no roster here has removed. Dismisses every key that was
      * removed, so that no other copy of the folder can hire it again.
      */
+    @Override
     public List<Statement> statements(int today) {
         Map<JournalistId, Journalist> former = formerJournalists();
         var statements =
@@ -121,6 +128,7 @@ public final class OldFolder {
     }
 
     /** The three hosts with the lowest numbers get the seats. Any others are drained. */
+    @Override
     public List<Seating> seatings(Seed root) throws Problem {
         Map<Address, Integer> numbers = hostNumbers();
         var hosts = new ArrayList<>(base.hosts());
@@ -140,7 +148,7 @@ public final class OldFolder {
         return seatings;
     }
 
-    /** The highest number that a host has had, even one that was removed. */
+    @Override
     public int lastHostNumber() throws Problem {
         return hostNumbers().values().stream().reduce(0, Math::max);
     }

@@ -24,6 +24,7 @@ import org.hollowmere.store.Polling;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.testing.Disks;
 import org.hollowmere.text.Text;
+import org.hollowmere.upgrade.newsroom.NewsroomConverter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -45,7 +46,10 @@ class UpgradedDeskTest {
         Disks.copy(DATA, root);
         int day = Integer.parseInt(Files.readString(root.resolve("day")));
         newsroom = FakeNewsroom.notStarted(
-                root, Administration.migrate(root.resolve("admin"), Optional.empty(), day), day);
+                root,
+                Administration.migrate(root.resolve("admin"), Optional.empty(), day, new NewsroomConverter()),
+                day,
+                new NewsroomConverter());
         newsroom.startAndImport(2);
         newsroom.publish();
         newsroom.awaitCaughtUp();

@@ -1,4 +1,4 @@
-package org.hollowmere.newsroom.upgrade;
+package org.hollowmere.upgrade.newsroom;
 
 import java.util.Locale;
 import org.hollowmere.core.crypto.Seed;

@@ -1,0 +1,2 @@
+/** Reads what earlier releases of the newsroom stored. Nothing here talks to an earlier program. */
+package org.hollowmere.upgrade.newsroom;
