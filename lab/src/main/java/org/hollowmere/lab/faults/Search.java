@@ -24,17 +24,28 @@ public record Search<S>(LongFunction<List<S>> draw, Runner<S> runner) {
         Log run(long seed, List<S> steps) throws IOException, InterruptedException;
     }
 
-    private record Result(List<Log.Finding> findings, Map<String, Long> counts) {}
+    public record Result(List<Log.Finding> findings, Map<String, Long> counts) {}
+
+    /** Tells the story of a seed. One that is drawn as it is told has no steps to shrink, and needs only this. */
+    @FunctionalInterface
+    public interface Trial {
+        Result run(long seed) throws Exception;
+    }
+
+    public int run(long firstSeed, int seeds, int threads, PrintWriter out)
+            throws InterruptedException, ExecutionException {
+        return run(this::run, firstSeed, seeds, threads, out);
+    }
 
     /** Prints each seed that fails, and how often each rule was tested. Returns how many failed. */
-    public int run(long firstSeed, int seeds, int threads, PrintWriter out)
+    public static int run(Trial trial, long firstSeed, int seeds, int threads, PrintWriter out)
             throws InterruptedException, ExecutionException {
         var checks = new TreeMap<String, Long>();
         var broken = new TreeMap<String, Integer>();
         int failed = 0;
         try (var pool = Executors.newFixedThreadPool(threads)) {
             List<Future<Result>> results = LongStream.range(firstSeed, firstSeed + seeds)
-                    .mapToObj(seed -> pool.submit(() -> run(seed)))
+                    .mapToObj(seed -> pool.submit(() -> trial.run(seed)))
                     .toList();
             for (int i = 0; i < seeds; i++) {
                 Result result = results.get(i).get();

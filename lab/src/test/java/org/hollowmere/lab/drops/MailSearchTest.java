@@ -2,13 +2,19 @@ package org.hollowmere.lab.drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.lab.drops.MailModel.Mail;
+import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.faults.LyingHost;
+import org.hollowmere.lab.faults.Search;
 import org.hollowmere.mail.Placement;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.store.wire.Suite;
@@ -28,21 +34,33 @@ class MailSearchTest {
      */
     static void main(String[] arguments) throws Exception {
         long first = Long.parseLong(arguments[0]);
-        long count = Long.parseLong(arguments[1]);
-        int failed = 0;
-        for (long seed = first; seed < first + count; seed++) {
+        int count = Integer.parseInt(arguments[1]);
+        Search.Trial trial = seed -> {
+            var showings = new HashMap<String, Long>();
             try {
-                if (arguments.length == 2)
-                    World.run(seed, world -> new DrawnMailStory(world).hostile().tell());
-                else tellPart(seed, arguments[2].equals("begin"), Path.of(arguments[3], seed + ".zip"));
+                if (arguments.length > 2)
+                    tellPart(seed, arguments[2].equals("begin"), Path.of(arguments[3], seed + ".zip"));
+                else
+                    World.run(
+                            seed,
+                            world -> showings.put("messages shown", (long)
+                                    new DrawnMailStory(world).hostile().tell()));
+                return new Search.Result(List.of(), showings);
             } catch (AssertionError e) {
-                failed++;
-                e.toString().lines().limit(count == 1 ? Long.MAX_VALUE : 1).forEach(System.out::println);
+                return new Search.Result(List.of(findingOf(e, count == 1)), showings);
             }
-            if ((seed + 1 - first) % 100 == 0) System.err.println("searched up to " + seed);
-        }
-        System.out.println(failed + " of " + count + " seeds failed");
-        System.exit(Math.min(1, failed));
+        };
+        var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+        System.exit(Math.min(1, Search.run(trial, first, count, 1, out)));
+    }
+
+    private static Log.Finding findingOf(AssertionError failure, boolean withHistory) {
+        String story = String.valueOf(
+                Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+        String rule = story.split(":", 2)[0];
+        story = story.substring(Math.min(story.length(), rule.length() + 2));
+        return new Log.Finding(
+                rule, withHistory ? story : story.lines().findFirst().orElse(""));
     }
 
     /** A story that has failed in its first part has no file. */
