@@ -32,7 +32,9 @@ The first try simply deleted the check for originals. A full mailbox then refuse
 
 1. Streams that have the same keys in different orders. One goes ahead, which the socket's page says.
 2. One host lies while another is silent, an ack has passed a resend, and the message has been shown before. The liar hides the resend's skip, so the ack seems to name the message, which is withheld until the third host is heard. What follows it is shown meanwhile.
-   The reader sees just what it would if one host were down and the message acknowledged. To wait there would stop every stream with keys while any host is down, and to show the message would repeat acknowledged mail. Its first showing was in order. No second reader has checked this argument.
+   The reader sees just what it would if one host were down and the message acknowledged. To wait there would stop every stream with keys while any host is down, and to show the message would repeat acknowledged mail. Its first showing was in order.
+   A second reader agreed that this holds for today's records, and only for those: an ack that named its own skips would tell the two apart, unless it came from a connection that was not shown the stream. That was not built, so this is a choice.
+   The judge's allowance is wider than the limit, since it does not ask whether a host is silent.
 3. The reader was shown the original and then a message behind the resend, and acknowledged only the latter. Another connection may then get the rest of that stream before it gets the original again (seed 3700014, one in about 15,000, with no liar).
    Had the resend been the only copy, that ack would have covered it, so this repeat is one more than the sender's order asks for. The first rule was stricter than that, and was changed after this seed.
    To hold the stream back there too, every connection that begins behind an ack would have to list the skips again, which is a round trip more for each. The socket's page now states the limit.

@@ -64,7 +64,17 @@ The parts that this left alone have about 8,000, so the 10,214 of bac96f4a were 
 After [acks waited for certainty](acks-only-when-certain.md), and a search for dead code, it has 14,547 lines. Of those that went, 1,044 only moved, to the module `upgrade`.
 `duplicates` finds no logic twice in it, and every method has a caller. So the rest can shrink only by giving something up: the file with its spool and salvage, moves, or readers' own labels.
 
-`newsroom.upgrade` has not moved. The desk, the hosts and the administration call it from eleven classes, and it needs their formats, so it would take an interface for each.
+**Where the lines are,** by `wc -l` of the main code, a day later. The 10,214 include the upgrade's, so the fair figure beside them is 15,732. Without comments, blank lines and imports the two are 7,013 and 10,693.
+
+| | bac96f4a | 4498513b | now | why it grew |
+| --- | --- | --- | --- | --- |
+| The mailbox on the router's thread | 1,864 | 2,316 | 2,259 | Sleeping routers, congestion and warnings |
+| Storing, reading, acks and the file (`box`, `facts`, `file`) | 3,284 | 5,856 | 6,075 | `facts` has 2,992: several routers, a lying host, picks, labels, and state that spills to disk. The file has a spool and salvage |
+| At hosts (`hosts`, `server`) | 3,071 | 3,614 | 4,477 | Listing facts from logs, the feed, and moves that can be repeated, which were in `box` |
+| Drops and their sender | 1,747 | 1,737 | 1,877 | `answers` and `reply_to` |
+| Converting old data | 248 | 373 | 1,044 | The records of 4498513b |
+
+A second search found no method or constant without a user, and of five lines or more only one true copy, of two getters. So the aim is missed by half, and nothing was deleted for it.
 
 ## The first keyed ack of a large file
 
@@ -78,6 +88,6 @@ Its reply must wait until no resend has the text. So it waited until all letters
 
 ## What is left
 
-- [A start lists a month of picks and ten days of acks](../bugs/busy-mailbox-opens-slowly.md).
+- [A start lists ten days of labels and acks](../bugs/busy-mailbox-opens-slowly.md).
 - A connection keeps a row for each stream that it has shown, on disk, until it ends.
 - The random model leaves out wrong clocks, keys that are used again, orphans, quotas and the upgrade. `ReadingTest` has fixed stories for some, and the lab's search draws others.
