@@ -18,6 +18,8 @@
 | a new profile, in memory where `/dev/shm` exists, erased at the end | cookies and caches that link visits, and history on the disk |
 | UTC and English | two easy marks of where the visitor is |
 
+[Since then](../decisions/a-page-of-many-files.md#what-it-costs) the resolver refuses loopback too, but for the proxy's port.
+
 It first checks that the port is a router's, by asking for 127.0.0.1 port 0: a router takes no IP addresses. Any other SOCKS proxy would fetch what a page names from the visitor's address.
 
 **Test.** In a network namespace with a line to nowhere, a page tries STUN and TURN by address and by name, remote candidates, WebSockets, prefetching, loopback and link-local requests. Every TCP and UDP packet is captured. The old command is run too, and must be seen to leak: it sent STUN and connectivity checks to the page's addresses, asked multicast DNS, and connected to a port on loopback.

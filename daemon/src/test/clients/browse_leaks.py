@@ -21,7 +21,8 @@ HEADLESS = "--headless --no-sandbox --remote-debugging-port=0"
 PAGE = b"""<link rel=dns-prefetch href=//prefetch.example><link rel=preconnect href=http://11.0.0.9>
 <script type=module>
 const tries = ["http://11.0.0.9/", "https://name.example/",
-  "http://127.0.0.1:81/", "http://localhost:81/", "http://[::1]:81/", "http://169.254.7.7/"]
+  "http://127.0.0.1:81/", "http://localhost:81/", "http://[::1]:81/", "http://169.254.7.7/",
+  "http://proxy0.invalid:81/"]
   .map((url) => fetch(url, { mode: "no-cors" }));
 new WebSocket("ws://11.0.0.9/");
 if (isSecureContext) for (const host of ["11.0.0.9", "127.0.0.1:81", "quic.example"]) {
@@ -44,6 +45,8 @@ for (const target of ["udp 1 11.0.0.9 9999 typ host", "tcp 1 11.0.0.9 9999 typ h
 }
 await Promise.allSettled(tries);
 await new Promise((resume) => setTimeout(resume, 5000));
+await Promise.allSettled(
+  Array.from({ length: 40 }, (_, i) => Object.assign(new Image(), { src: `/picture?${i}` }).decode()));
 const { timeZone } = Intl.DateTimeFormat().resolvedOptions();
 fetch(`/done?candidates=${candidates.length}&zone=${timeZone}&languages=${navigator.languages}`
   + `&subtle=${"subtle" in crypto}&cookie=${document.cookie}`);
@@ -51,6 +54,8 @@ fetch(`/done?candidates=${candidates.length}&zone=${timeZone}&languages=${naviga
 
 launcher, work, mode = Path(sys.argv[1]), Path(sys.argv[2]), sys.argv[3]
 done = threading.Event()
+many_pictures = threading.Event()
+pictures = threading.Semaphore(19)
 
 
 class Proxy(socketserver.StreamRequestHandler):
@@ -66,6 +71,10 @@ class Proxy(socketserver.StreamRequestHandler):
             return
         while self.rfile.readline().strip():
             pass
+        if "/picture" in request and mode == "browse":
+            if not pictures.acquire(blocking=False):
+                many_pictures.set()
+            many_pictures.wait()
         self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Type: text/html\r\n\r\n" + PAGE)
         if "/done" in request:
             print("page:", request.split()[1])
@@ -141,6 +150,7 @@ def main() -> None:
             browser.terminate()
     for leak in sorted(leaks):
         print("leak:", leak)
+    print("20 pictures at once:", many_pictures.is_set())
     print("profile is left:", Path((work / "first").read_text().strip().split("=")[1]).exists())
     print("crash dumps go to the home:", any(work.rglob("Crash Reports")))
 

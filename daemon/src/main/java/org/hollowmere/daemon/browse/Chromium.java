@@ -24,10 +24,8 @@ public final class Chromium implements AutoCloseable {
     private static final String NO_DIRECT_UDP = "disable_non_proxied_udp";
 
     private static final List<String> FLAGS = List.of(
-            // Or a page could reach this machine's own ports, and its link-local neighbours.
-            "--proxy-bypass-list=<-loopback>",
-            // No name is looked up, and no address but the proxy's is dialled, even if a policy replaces the proxy.
-            "--host-resolver-rules=MAP * ~NOTFOUND , EXCLUDE 127.0.0.1",
+            // Or it would take a long round trip for a slow line, and ask for few files at once.
+            "--force-effective-connection-type=4G",
             // Versions differ in which of these they read, and the preference below is a third way to say it.
             "--webrtc-ip-handling-policy=" + NO_DIRECT_UDP,
             "--force-webrtc-ip-handling-policy=" + NO_DIRECT_UDP,
@@ -50,18 +48,6 @@ public final class Chromium implements AutoCloseable {
     private static final List<String> FOLDER_VARIABLES =
             List.of("XDG_CONFIG_HOME", "CHROME_CONFIG_HOME", "BREAKPAD_DUMP_LOCATION", "XDG_CACHE_HOME", "TMPDIR");
 
-    /** A content setting of 2 blocks it for every site. */
-    private static final String PREFERENCES = """
-            {"webrtc": {"ip_handling_policy": "%s"},
-             "intl": {"accept_languages": "en-US,en", "selected_languages": "en-US,en"},
-             "net": {"network_prediction_options": 2},
-             "search": {"suggest_enabled": false},
-             "profile": {"default_content_setting_values":
-               {"geolocation": 2, "media_stream_camera": 2, "media_stream_mic": 2, "notifications": 2,
-                "sensors": 2, "idle_detection": 2, "local_fonts": 2, "window_placement": 2, "midi_sysex": 2,
-                "usb_guard": 2, "serial_guard": 2, "hid_guard": 2, "bluetooth_guard": 2, "payment_handler": 2}}}
-            """.formatted(NO_DIRECT_UDP);
-
     private final Path profile;
     private final Process process;
 
@@ -70,17 +56,23 @@ public final class Chromium implements AutoCloseable {
         this.process = process;
     }
 
-    public static Chromium start(int socksPort, String url) throws Problem {
+    public static Chromium start(int socksPort, String url, List<String> moreFlags) throws Problem {
         try {
             String name = "hollowmere-browser";
             Path profile = Files.isWritable(MEMORY)
                     ? Files.createTempDirectory(MEMORY, name)
                     : Files.createTempDirectory(name);
-            Files.writeString(Files.createDirectory(profile.resolve("Default")).resolve("Preferences"), PREFERENCES);
+            Path settings = Files.createDirectory(profile.resolve("Default"));
+            Files.writeString(settings.resolve("Preferences"), preferences(socksPort));
+            Matcher origin = PLAIN_ORIGIN.matcher(url);
+            if (origin.lookingAt())
+                Files.writeString(
+                        settings.resolve("Network Persistent State"), ParallelRequests.networkState(origin.group()));
             for (String program : PROGRAMS) {
                 try {
                     return new Chromium(
-                            profile, command(program, profile, socksPort, url).start());
+                            profile,
+                            command(program, profile, socksPort, url, moreFlags).start());
                 } catch (IOException _) {
                     // It is not installed.
                 }
@@ -118,10 +110,29 @@ public final class Chromium implements AutoCloseable {
         }
     }
 
-    private static ProcessBuilder command(String program, Path profile, int socksPort, String url) {
+    /** A content setting of 2 blocks it for every site. */
+    private static String preferences(int socksPort) {
+        return """
+            {"proxy": {"mode": "pac_script", "pac_mandatory": true, "pac_url": "%s"},
+             "webrtc": {"ip_handling_policy": "%s"},
+             "intl": {"accept_languages": "en-US,en", "selected_languages": "en-US,en"},
+             "net": {"network_prediction_options": 2},
+             "search": {"suggest_enabled": false},
+             "profile": {"default_content_setting_values":
+               {"geolocation": 2, "media_stream_camera": 2, "media_stream_mic": 2, "notifications": 2,
+                "sensors": 2, "idle_detection": 2, "local_fonts": 2, "window_placement": 2, "midi_sysex": 2,
+                "usb_guard": 2, "serial_guard": 2, "hid_guard": 2, "bluetooth_guard": 2, "payment_handler": 2}}}
+            """.formatted(ParallelRequests.proxyScript(socksPort), NO_DIRECT_UDP);
+    }
+
+    private static ProcessBuilder command(
+            String program, Path profile, int socksPort, String url, List<String> moreFlags) {
         var command = new ArrayList<>(List.of(program, "--user-data-dir=" + profile));
-        command.add("--proxy-server=socks5://127.0.0.1:" + socksPort);
+        // No name is looked up, and no port but the proxy's is dialled. That holds if a policy replaces the proxy, and
+        // for this machine and its link-local neighbours, which Chromium never shows to a proxy's script.
+        command.add("--host-resolver-rules=" + ParallelRequests.resolverRule(socksPort) + " , MAP * ~NOTFOUND");
         command.addAll(FLAGS);
+        command.addAll(moreFlags);
         Matcher origin = PLAIN_ORIGIN.matcher(url);
         // An address is its site's key, and all is encrypted up to that site's router: which is what https promises.
         if (origin.lookingAt()) command.add("--unsafely-treat-insecure-origin-as-secure=" + origin.group());

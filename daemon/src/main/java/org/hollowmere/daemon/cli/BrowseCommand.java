@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.cli;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
@@ -72,7 +73,7 @@ final class BrowseCommand implements Callable<Integer> {
     }
 
     private static int browse(int proxyPort, String url) throws Problem, InterruptedException {
-        try (Chromium browser = Chromium.start(proxyPort, url)) {
+        try (Chromium browser = Chromium.start(proxyPort, url, List.of())) {
             Runtime.getRuntime().addShutdownHook(new Thread(browser::close));
             browser.await();
         }

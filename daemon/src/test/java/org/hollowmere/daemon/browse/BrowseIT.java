@@ -19,6 +19,7 @@ class BrowseIT {
                 .contains(
                         "candidates=0&zone=UTC&languages=en-US",
                         "subtle=true&cookie=kept=1",
+                        "20 pictures at once: True",
                         "profile is left: False",
                         "crash dumps go to the home: False")
                 .doesNotContain("leak:");

@@ -52,7 +52,7 @@ record RealTransfers(LiveNetwork network, Cast cast, Set<Via> vias, Duration lim
         if (hasNewsroom) newsroom.plan();
         if (vias.contains(Via.MAILBOX)) mailHosts().plan();
         for (Cast.Pair pair : cast.pairs()) {
-            if (vias.contains(Via.SOCKS)) network.socks(pair.receiver());
+            if (vias.contains(Via.SOCKS) || vias.contains(Via.PAGE)) network.socks(pair.receiver());
             if (!vias.contains(Via.SAM)) continue;
             network.sam(pair.sender());
             network.sam(pair.receiver());
@@ -88,6 +88,9 @@ record RealTransfers(LiveNetwork network, Cast cast, Set<Via> vias, Duration lim
             case MAILBOX ->
                 messages.toMailbox(Files.readString(mailHosts().token()).strip());
             case SOCKS -> tcp.bySocks(network.home(pair.sender()), network.socks(pair.receiver()));
+            case PAGE ->
+                new PageVisit(payload.length())
+                        .time(trial, network.home(pair.sender()), network.socks(pair.receiver()));
             case SAM -> tcp.bySam(network.sam(pair.sender()), network.sam(pair.receiver()));
             case TIP, DESK -> visit(via, payload);
         };

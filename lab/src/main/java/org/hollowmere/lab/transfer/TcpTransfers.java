@@ -27,13 +27,18 @@ record TcpTransfers(Trial trial, Payload payload) {
                 }
             }
         });
-        String target = server.getInetAddress().getHostAddress() + ":" + server.getLocalPort();
-        String address = Client.await(trial.keep(Client.connect(site))
-                        .request("serve", "name", UUID.randomUUID().toString(), "target", target))
-                .text("address");
+        String address = serve(trial, site, new InetSocketAddress(server.getInetAddress(), server.getLocalPort()));
         return Trial.time(
                 () -> GREETING.expectFrom(request(proxy, address, 0)),
                 () -> payload.expectFrom(request(proxy, address, 1)));
+    }
+
+    /** Returns the new site's address. */
+    static String serve(Trial trial, Path router, InetSocketAddress server) throws IOException, InterruptedException {
+        String target = server.getAddress().getHostAddress() + ":" + server.getPort();
+        return Client.await(trial.keep(Client.connect(router))
+                        .request("serve", "name", UUID.randomUUID().toString(), "target", target))
+                .text("address");
     }
 
     double bySam(InetSocketAddress sender, InetSocketAddress receiver) throws IOException, InterruptedException {

@@ -11,7 +11,7 @@ import org.hollowmere.store.platform.Futures;
 /** One transfer on real processes, with the connections and threads that end with it. */
 final class Trial {
     /** For a new address to be found, and to have all its tunnels. */
-    private static final Duration SETTLE = Duration.ofSeconds(1);
+    static final Duration SETTLE = Duration.ofSeconds(1);
 
     private static final int SHORT_EXCHANGES = 2;
 

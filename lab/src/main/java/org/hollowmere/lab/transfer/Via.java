@@ -10,6 +10,8 @@ enum Via {
     CLIENT,
     /** A page from a site that {@code serve} offers, from the new connection to the last byte. */
     SOCKS,
+    /** A first visit in Chromium to such a page, which is made of 48 files. */
+    PAGE,
     /** An open SAM stream, until the receiver's answer to the last byte. */
     SAM,
     /** Messages to a mailbox, until the last is stored on two hosts. */
