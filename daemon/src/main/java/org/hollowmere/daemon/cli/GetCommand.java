@@ -42,6 +42,9 @@ final class GetCommand implements Callable<Integer> {
     private JoinOptions join = new JoinOptions();
 
     @Mixin
+    private SmallNetworkOption smallNetwork = new SmallNetworkOption();
+
+    @Mixin
     private Output output = new Output();
 
     @Override
@@ -51,7 +54,7 @@ final class GetCommand implements Callable<Integer> {
         ClientRouter.checkCards(joining);
         try (var fetcher = new Fetcher(parsed, target, ProgressLines.ofShare(output, "Fetched"))) {
             output.progress(Text.of("connecting"));
-            for (Path saved : fetcher.fetch(joining))
+            for (Path saved : fetcher.fetch(joining, () -> smallNetwork.requireConsent(joining)))
                 output.show(Json.object("saved", saved.toString()), saved.toString());
         }
         return 0;

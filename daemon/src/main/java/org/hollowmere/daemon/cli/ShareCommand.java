@@ -55,6 +55,9 @@ final class ShareCommand implements Callable<Integer> {
     @Mixin
     private JoinOptions join = new JoinOptions();
 
+    @Mixin
+    private SmallNetworkOption smallNetwork = new SmallNetworkOption();
+
     @Override
     public Integer call() throws Problem, IOException, InterruptedException {
         var output = new Output();
@@ -66,6 +69,7 @@ final class ShareCommand implements Callable<Integer> {
             output.progress(Text.of("connecting"));
             offer.serve(
                     joining,
+                    () -> smallNetwork.requireConsent(joining),
                     link -> {
                         output.progress(
                                 offer.isResumed()

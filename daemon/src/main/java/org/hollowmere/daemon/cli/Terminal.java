@@ -10,6 +10,8 @@ import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the person who runs a command. Standard input may be a message, and standard output a file. */
@@ -84,5 +86,12 @@ final class Terminal {
         } catch (IOException _) {
             return false;
         }
+    }
+
+    /** Nothing is sent after a warning unless an option, or a person at a terminal, has said so. */
+    static void requireConsent(String warning, boolean given, String option) throws Problem {
+        if (given) System.err.println(warning);
+        else if (declines(warning, Text.of("source_send_anyway"), Text.of("source_yes")))
+            throw Text.problem("declined", option);
     }
 }

@@ -100,8 +100,8 @@ final class TipCommand {
         }
 
         /** The newsroom is called if this returns. */
-        void onSmallNetwork(String warning) throws Problem {
-            System.err.println(warning);
+        void onSmallNetwork(BootstrapOptions joining) throws Problem {
+            System.err.println(Text.of("small_network_warning"));
         }
 
         void visit(Invitation invitation, Phrase phrase, Work work) throws Problem {
@@ -123,7 +123,7 @@ final class TipCommand {
                 output.progress(Text.of("connecting"));
                 var keys = CompletableFuture.supplyAsync(() -> phrase.stretch(invitation.newsroom()));
                 HostGroup hosts = router.reach(invitation);
-                if (router.isTooSmallToHideIn()) onSmallNetwork(Text.of("small_network_warning"));
+                if (router.isTooSmallToHideIn()) onSmallNetwork(joining);
                 Duration stay =
                         waits.choose(RandomDelay.BEFORE_LEAVING, joining).draw();
                 pauses.around(beforeCalling.draw(), stay, () -> {
@@ -147,7 +147,6 @@ final class TipCommand {
             })
     static final class Send extends Step {
         private static final String SEND_UNCHECKED = "--send-unchecked";
-        private static final String SMALL_NETWORK = "--small-network";
 
         @Parameters(index = "1..*", paramLabel = "FILE", description = "Files to attach, up to 5 GB together.")
         List<Path> files = new ArrayList<>();
@@ -171,16 +170,8 @@ final class TipCommand {
         @Nullable
         Boolean sendUnchecked;
 
-        // Lets a script send through a network of under fifty relays. Off because a few machines can then hold both
-        // ends of a tunnel, and so find the source. Turn it on only for a tip whose sender may be known. See
-        // journal/bugs/warning-too-late.md.
-        @Option(
-                names = SMALL_NETWORK,
-                negatable = true,
-                description =
-                        "Send without asking, even if the network is too small to keep you anonymous (default: only on a private --testnet).")
-        @Nullable
-        Boolean smallNetwork;
+        @Mixin
+        SmallNetworkOption smallNetwork = new SmallNetworkOption();
 
         @Mixin
         FileOptions fileOptions = new FileOptions();
@@ -193,8 +184,8 @@ final class TipCommand {
         }
 
         @Override
-        void onSmallNetwork(String warning) throws Problem {
-            requireConsent(warning, consents(smallNetwork), SMALL_NETWORK);
+        void onSmallNetwork(BootstrapOptions joining) throws Problem {
+            smallNetwork.requireConsent(joining);
         }
 
         private void send(Invitation invitation, List<Attachment> attachments) throws Problem {
@@ -243,18 +234,11 @@ final class TipCommand {
         private void warn(SourceSession visit) throws Problem {
             Optional<String> warning = visit.rosterWarning();
             if (warning.isEmpty()) return;
-            requireConsent(warning.get(), consents(sendUnchecked) || visit.needsConsent(), SEND_UNCHECKED);
+            Terminal.requireConsent(warning.get(), consents(sendUnchecked) || visit.needsConsent(), SEND_UNCHECKED);
         }
 
         private boolean consents(@Nullable Boolean option) {
             return option != null ? option : onPrivateNetwork;
-        }
-
-        /** Nothing is sent after a warning unless an option, or a person at a terminal, has said so. */
-        private static void requireConsent(String warning, boolean given, String option) throws Problem {
-            if (given) System.err.println(warning);
-            else if (Terminal.declines(warning, Text.of("source_send_anyway"), Text.of("source_yes")))
-                throw Text.problem("declined", option);
         }
 
         private void report(SourceSession.Sent sent, Phrase phrase, boolean isNew) throws Problem {

@@ -71,13 +71,13 @@ public final class Fetcher implements Closeable {
     }
 
     /** Returns what it has put in the user's folder. */
-    public List<Path> fetch(BootstrapOptions joining) throws Problem, InterruptedException {
+    public List<Path> fetch(BootstrapOptions joining, Consent smallNetwork) throws Problem, InterruptedException {
         try (ClientRouter router =
                 ClientRouter.start(joining, folder.read(PEERS).orElse(new byte[0]))) {
             ShareDestination destination = ShareDestination.open(router, Seed.generate(new SecureRandom()), null);
             // With the same guards at the next run, a sender who makes it restart draws no new ones.
             folder.write(PEERS, router.savedPeers());
-            if (router.isTooSmallToHideIn()) progress.onNote(Text.of("small_network_warning"));
+            if (router.isTooSmallToHideIn()) smallNetwork.require();
             mayHaveClaimed = destination::mayHaveBeenHeard;
             return fetch(() -> destination.connect(link.address()), Patience.USUAL);
         } catch (IOException e) {

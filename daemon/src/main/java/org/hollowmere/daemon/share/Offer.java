@@ -111,14 +111,14 @@ public final class Offer implements Closeable {
     }
 
     /** Hands over the link once it works, and returns when everything has been fetched. */
-    public void serve(BootstrapOptions joining, Consumer<ShareLink> onOnline, Progress progress)
+    public void serve(BootstrapOptions joining, Consent smallNetwork, Consumer<ShareLink> onOnline, Progress progress)
             throws Problem, InterruptedException {
         try (ClientRouter router =
                 ClientRouter.startToPublish(joining, folder.read(PEERS).orElse(new byte[0]))) {
             ShareDestination.open(router, keys, this::admit);
             // With the same guards at the next run, a receiver who makes it restart draws no new ones.
             folder.write(PEERS, router.savedPeers());
-            if (router.isTooSmallToHideIn()) progress.onNote(Text.of("small_network_warning"));
+            if (router.isTooSmallToHideIn()) smallNetwork.require();
             if (!isResumed) folder.write(link.name(), new byte[0]);
             onOnline.accept(link);
             serveAdmitted(router::isRunning, progress);

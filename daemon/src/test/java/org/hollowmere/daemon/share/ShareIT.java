@@ -103,6 +103,20 @@ class ShareIT {
         assertThat(root.resolve("to/from Ada/inner/page.html")).exists();
     }
 
+    @Test
+    void neitherEndGoesOnInASmallNetworkWithoutConsent() throws Exception {
+        Path note = Files.writeString(root.resolve("note.txt"), "The ledger");
+        Run.Result refused = share(note, "--no-small-network").finish();
+        assertThat(refused.out()).isEmpty();
+        assertThat(refused.err()).contains("too small", "add --small-network");
+
+        String link = share(note).awaitLine("hollowmere-share:");
+        var careful = new ArrayList<Object>(List.of("get", link, "--to", root.resolve("first"), "--no-small-network"));
+        assertThat(start(careful, "--bootstrap", "bootstrap").finish().err()).contains("add --small-network");
+        get(link, "to").finish().succeeded();
+        assertThat(root.resolve("to/file-1.txt")).hasContent("The ledger");
+    }
+
     private Path randomFile() throws IOException {
         var random = new SplittableRandom(Seeds.of(1));
         byte[] megabyte = new byte[1_000_000];
