@@ -99,6 +99,16 @@ class MetadataCleanerTest {
     }
 
     @Test
+    void norIsTextThatHoldsAPictureInBase64() throws IOException {
+        for (String text : List.of(
+                "# Notes\n![](data:image/webp;base64,UklGRiQAAABXRUJQVlA4IBgA)",
+                "{\"image/png\": \"iVBORw0KGgoAAAANSUhEUg\"}",
+                "BEGIN:VCARD\nPHOTO;ENCODING=b:/9j/4AAQSkZJRgABAQAAAQ")) {
+            assertThat(screen(text.getBytes(UTF_8)).verdict()).as(text).isEqualTo(UNKNOWN_KIND);
+        }
+    }
+
+    @Test
     void aFileIsJudgedByItsContentAndNotItsName() throws IOException {
         assertThat(screen(JPEG_START).verdict()).isEqualTo(NOT_CLEANED);
         assertThat(screen("Notes".getBytes(UTF_8)).verdict()).isEqualTo(NOTHING_FOUND);

@@ -25,7 +25,11 @@ final class TextFormats {
             + "|urn:schemas-microsoft-com:office|schemas\\.microsoft\\.com/office|adobe:ns:meta)");
     private static final Pattern JSON =
             Pattern.compile("\\s*+(\\[\\s*+)*+(\\{\\s*+\"[^\"\\n]*+\"\\s*+:|\\[\\s*+\"[^\"\\n]*+\"\\s*+[,\\]])");
-    private static final Pattern NOT_TEXT = Pattern.compile("[\\x00-\\x07\\x0e-\\x19]");
+
+    /** Control characters, or a file in base64: any in a data URL, and a JPEG or a PNG anywhere, as in a notebook. */
+    private static final Pattern NOT_TEXT =
+            Pattern.compile("[\\x00-\\x07\\x0e-\\x19]|;base64,[\\w+/]{16}|/9j/[24][\\w+/]{11}|iVBORw0KGgo");
+
     private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"");
 
     private TextFormats() {}
