@@ -35,3 +35,10 @@ Machines' speeds differed by a factor of 1.6, and their shares of routers allowe
   Pinging only a sample would let a liar put invented floodfills into honest ones' tables, so it was not built.
 - A check of a router info took nearly three times as long for its key's subgroup as for its signature. The simulator charges about the same for each.
 - On machines that were 75% busy, routers rested half of the time, and a floodfill resent 6 packets a second and probed with 10.
+
+## The second rehearsal
+
+At `b4b9e8d4`, with the same seed, commands and faults. Each router info is now checked once, a start is cheaper, and a router's turns cost 13% less.
+
+**The question:** does the network now form in time, and do returning routers join within 45 s? **The prediction:** it forms before the traffic, and is 60 to 75% busy when calm. Nothing fails in the power loss, and most restarts take under 45 s.
+After the partition, Asia's floodfills still fill their machines for half a minute with pings, and some messages fail.
