@@ -3,6 +3,7 @@ package org.hollowmere.daemon.cli;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -55,7 +56,8 @@ public final class AotTraining {
             Daemon.start(Settings.testnet(router.data(), router.address(), bootstrap, router.floodfill(), UP_KBIT));
         }
         String data = network.routers().getFirst().data().toString();
-        Main.commandLine("router").parseArgs("router", "--data", data, "--listen", "127.0.0.1:1", "--up-kbit", "1");
+        Path config = Files.writeString(network.directory().resolve("config"), "up-kbit = 1\nrelay = true\n");
+        Main.commandLine("router").parseArgs("router", "--data", data, "--listen", "127.0.0.1:1", "--config=" + config);
         Main.run("card", "--data", data, "--listen", "127.0.0.1:1");
         Main.run("status", "--data", data);
 

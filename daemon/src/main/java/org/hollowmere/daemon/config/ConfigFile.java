@@ -1,13 +1,16 @@
 package org.hollowmere.daemon.config;
 
 import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.core.type.TypeReference;
-import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.dataformat.toml.TomlFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.hollowmere.node.store.SmallFiles;
 import org.hollowmere.text.Problem;
@@ -24,7 +27,11 @@ public final class ConfigFile {
         try {
             var bytes = ByteBuffer.wrap(SmallFiles.read(file, MAX_BYTES));
             text = StandardCharsets.UTF_8.newDecoder().decode(bytes).toString().replaceFirst("^\\uFEFF", "");
-            return new TomlMapper().readValue(text, new TypeReference<>() {});
+            // An object mapper would stay in the router's memory, and take 5 MB of it.
+            try (JsonParser in = new TomlFactory().createParser(text)) {
+                in.nextToken();
+                return table(in);
+            }
         } catch (JacksonException e) {
             int line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
             throw new Problem(
@@ -39,6 +46,26 @@ public final class ConfigFile {
         } catch (IOException e) {
             throw Problem.cannot("read the configuration file " + file, e, "Check the path given to --config.");
         }
+    }
+
+    private static Map<String, Object> table(JsonParser in) throws IOException {
+        var table = new LinkedHashMap<String, Object>();
+        for (String key = in.nextFieldName(); key != null; key = in.nextFieldName()) {
+            in.nextToken();
+            table.put(key, value(in));
+        }
+        return table;
+    }
+
+    private static Object value(JsonParser in) throws IOException {
+        JsonToken token = in.currentToken();
+        if (token == JsonToken.START_OBJECT) return table(in);
+        if (token.isNumeric()) return in.getNumberValue();
+        if (token.isBoolean()) return in.getBooleanValue();
+        if (token != JsonToken.START_ARRAY) return in.getText();
+        var list = new ArrayList<>();
+        while (in.nextToken() != JsonToken.END_ARRAY) list.add(value(in));
+        return list;
     }
 
     /** Such as a no-break space or a curly quote, which nobody can tell from the right one by looking. */
