@@ -2,10 +2,10 @@
 # How the JVM of every router and command is started: by ./hollowmere, by a package's launcher, and so by a benchmark.
 # The caller has put router.options, the class path and its own properties into the array `options`.
 
-# Sets `libraries` to the class path of a directory's jars. Ours come first: the JVM opens each jar that it looks in,
-# which for all of them takes 30 ms and a megabyte, and a router needs nothing else that the start-up cache lacks.
+# Sets `libraries` to the class path of a directory's jars. A router's come first, since the JVM keeps the index of each
+# jar that it looks in, and all of them take 30 ms and 2 MB.
 find_libraries() {
-    printf -v libraries '%s:' "$1"/hollowmere-*.jar
+    printf -v libraries '%s:' "$1"/{hollowmere-,hppc,picocli,slf4j-,jackson-}*.jar
     libraries+="$1/*"
 }
 
@@ -20,6 +20,9 @@ add_options_for() {
 
     [[ ${1:-} != bridge && " $*" != *" --bridge"* ]] || cache=${cache%/*}/bridge.jsa
     [[ ! -f $cache ]] || options+=("-XX:SharedArchiveFile=$cache" "@$jvm/cache.options")
+
+    # The JDK would open every jar in search of another.
+    [[ $OSTYPE != linux* ]] || options+=(-Djava.nio.channels.spi.SelectorProvider=sun.nio.ch.EPollSelectorProvider)
 
     ulimit -c 0 # Its memory holds keys.
     if [[ -w /proc/$$/coredump_filter ]]; then # That limit does not bind a crash handler that reads the dump from a pipe.

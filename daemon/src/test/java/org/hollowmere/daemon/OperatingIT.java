@@ -126,6 +126,23 @@ class OperatingIT {
         }
     }
 
+    /** Any search for a service provider would open them all. */
+    @Test
+    void aRouterWithAnAddressAndAConfigurationFileOpensNoJarOfTheCleaner() throws Exception {
+        Path config = Files.writeString(
+                work.resolve("config"), "testnet = true\nlisten = '127.0.0.1:" + FreePorts.next() + "'");
+        Path bootstrap = NETWORK.testnet().directory().resolve("bootstrap");
+        try (Run router = Run.start("router", "--data", work, "--config", config, "--bootstrap", bootstrap)) {
+            router.awaitLine("Joined");
+            try (Run listener = Run.start("listen", "--data", work, "inbox")) {
+                listener.awaitLine(".hollow");
+            }
+            try (Run files = Run.program("ls", "-l", "/proc/" + router.process().pid() + "/fd")) {
+                assertThat(files.finish().out()).contains("hollowmere-node.jar").doesNotContain("pdfbox.jar");
+            }
+        }
+    }
+
     @Test
     void bashCompletesCommandsAndOptions() throws Exception {
         String script = """

@@ -11,6 +11,7 @@ import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
+import java.security.Security;
 import java.security.spec.InvalidKeySpecException;
 import java.security.spec.NamedParameterSpec;
 import java.security.spec.X509EncodedKeySpec;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import javax.crypto.DecapsulateException;
 import javax.crypto.KEM;
+import javax.crypto.KEMSpi;
 import org.hollowmere.core.crypto.Crypto.Encapsulation;
 import org.hollowmere.core.crypto.Crypto.KemKey;
 import org.hollowmere.core.wire.Malformed;
@@ -26,6 +28,8 @@ import org.hollowmere.core.wire.WireWriter;
 /** The JDK's ML-KEM-768 (FIPS 203) on raw keys and given seeds. A router with no destination never loads it. */
 final class MlKem {
     private static final String ALGORITHM = "ML-KEM-768";
+
+    private static final String SECRET_FORMAT = "Generic";
 
     /** What X.509 puts in front of a raw public key. */
     private static final String KEY_PREFIX = "308204b2300b0609608648016503040402038204a100";
@@ -40,7 +44,7 @@ final class MlKem {
             byte[] encoded = pair.getPublic().getEncoded();
             return new Key(
                     Arrays.copyOfRange(encoded, encoded.length - KEM_PUBLIC, encoded.length),
-                    KEM.getInstance(ALGORITHM).newDecapsulator(pair.getPrivate()));
+                    kem().engineNewDecapsulator(pair.getPrivate(), null));
         } catch (GeneralSecurityException cause) {
             throw missing(cause);
         }
@@ -53,11 +57,11 @@ final class MlKem {
                 .bytes(publicKey)
                 .toBytes());
         try {
-            KEM.Encapsulated result = KEM.getInstance(ALGORITHM)
-                    .newEncapsulator(
+            KEM.Encapsulated result = kem().engineNewEncapsulator(
                             KeyFactory.getInstance(ALGORITHM).generatePublic(encoded),
+                            null,
                             new FixedSeed(Primitives.sized(seed, KEY)))
-                    .encapsulate();
+                    .engineEncapsulate(0, KEY, SECRET_FORMAT);
             return new Encapsulation(result.encapsulation(), result.key().getEncoded());
         } catch (InvalidKeyException | InvalidKeySpecException _) {
             throw new Malformed("not an ML-KEM key");
@@ -66,11 +70,17 @@ final class MlKem {
         }
     }
 
+    /** What {@link KEM#getInstance} wraps. That would first open every jar, whose indexes then take 2 MB for good. */
+    private static KEMSpi kem() throws GeneralSecurityException {
+        return (KEMSpi)
+                Security.getProvider("SunJCE").getService("KEM", ALGORITHM).newInstance(null);
+    }
+
     private static IllegalStateException missing(GeneralSecurityException cause) {
         return new IllegalStateException("this Java has no " + ALGORITHM, cause);
     }
 
-    private record Key(byte[] raw, KEM.Decapsulator decapsulator) implements KemKey {
+    private record Key(byte[] raw, KEMSpi.DecapsulatorSpi decapsulator) implements KemKey {
         @Override
         public byte[] publicKey() {
             return raw.clone();
@@ -79,7 +89,9 @@ final class MlKem {
         @Override
         public byte[] decapsulate(byte[] ciphertext) {
             try {
-                return decapsulator.decapsulate(ciphertext).getEncoded();
+                return decapsulator
+                        .engineDecapsulate(ciphertext, 0, KEY, SECRET_FORMAT)
+                        .getEncoded();
             } catch (DecapsulateException cause) {
                 throw new IllegalArgumentException("a ciphertext of the wrong size", cause);
             }

@@ -122,7 +122,7 @@ public final class Main {
         List<Class<?>> named = COMMANDS.stream()
                 .filter(command -> command.getAnnotation(Command.class).name().equals(wanted))
                 .toList();
-        (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
+        (named.isEmpty() && !wanted.equals("--version") ? COMMANDS : named).forEach(root::addSubcommand);
         root.getCommandSpec().usageMessage().footer(LAB_COMMANDS);
         return root.registerConverter(InetSocketAddress.class, Converters::socketAddress)
                 .registerConverter(InetAddress.class, Converters::ipAddress)
