@@ -48,3 +48,17 @@ Each was sent alone. An ack that comes while another is on its way waits for tha
 | 138a61d3 | 16, 17, 17 | 66, 79, 60 | 280, 266, 217 | 1,885, 2,001, 2,055 | 536, 611, 665 |
 
 **This does not show that it is no slower.** The waits overlap, but a host used 2 to 12% more CPU in each pair, mostly on its router's thread. That was not traced, and needs a quiet machine.
+
+### Again, on four cores that ran nothing else
+
+The same command, at d7dd9fb4. The third version is that with the [rest on full cores](../decisions/resting-on-full-cores.md) switched off, by making `CoreWaitMeter` read 0. The three ran in turn, and all letters were confirmed.
+
+| | p50 at 50 a second, ms | p50 at 150 | p99 at 150 | a host's µs for each message at 50 | at 150 |
+| --- | --- | --- | --- | --- | --- |
+| 4498513b | 8, 8, 8 | 22, 13, 19 | 57, 42, 51 | 3,197, 3,402, 3,276 | 2,310, 2,308, 2,162 |
+| d7dd9fb4 | **30, 27, 26** | 19, 21, 18 | 74, 49, 48 | 2,810, 2,961, 2,830 | 2,037, 2,261, 2,177 |
+| with no rest | 8, 7, 8 | 18, 13, 16 | 45, 142, 45 | 3,080, 3,147, 3,361 | 2,311, 2,368, 2,351 |
+
+Two pairs just before, with an older event loop, gave 8% more and 6% less CPU at 150, and a p50 of 29 and 32 ms against 7 and 8 at 50.
+
+**So hosts take no more CPU, but the first phase waits 20 ms longer.** The cause is not mail: it is the routers' rest. Opening the drops fills the four cores for 5 s, and the rest is smoothed over 10 s, so it outlasts that. It also saves a tenth of the CPU there. Without it the versions cannot be told apart.
