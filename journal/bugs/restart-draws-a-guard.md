@@ -19,4 +19,7 @@ Its place was filled at once, and the newcomer stayed in the sample. Whoever see
 
 **Cost.** The first tunnels of such a start share two or three guards.
 
-**What is left.** If the first lists leave fewer than two guards, one is still drawn. Building through one alone would show it both directions of every call, and waiting would add to promise 4's sum.
+**Later.** If the first lists left fewer than two guards, one was still drawn, and the test failed on two seeds of eight once other changes had moved its draws. Building through one alone would show it both directions of every call.
+So the router now builds nothing in that case until 2.5 s after its start, which promise 4's sum has already.
+
+**What is left.** If the lists take longer, one is still drawn.
