@@ -227,6 +227,11 @@ public final class Links {
         return Packets.id(packet);
     }
 
+    /** The live link with that id which a neighbour has dialled, if there is one. */
+    public @Nullable Link answered(long linkId) {
+        return table.find(linkId, false);
+    }
+
     /** Whether this router has a link with that id to that endpoint. */
     public boolean has(long linkId, Endpoint neighbour) {
         return Stream.of(table.find(linkId, true), table.find(linkId, false))

@@ -45,6 +45,7 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     }
 
     public final long leaseId;
+    final LatestSenders latest = new LatestSenders();
     private final CellSender sender;
     private final CellPacker packer;
     private final TokenBucket reservation;
@@ -173,9 +174,15 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
         if (sender.hasRoom()) relay.forward((_, _, _) -> emit(empty), empty, 0, 0);
     }
 
+    /** The datagrams that showed the stall are probably lost in it, and their senders would wait for a timeout. */
+    void warnLatestSenders() {
+        latest.take(relay.timers().now(), (linkId, reference) -> relay.nack(linkId, reference, Nack.STALLED));
+    }
+
     @Override
     void onStalledInward() {
         stalledUntil = relay.timers().now() + STALLED_FOR_MILLIS;
+        warnLatestSenders();
     }
 
     @Override
