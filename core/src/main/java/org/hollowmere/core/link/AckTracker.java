@@ -28,11 +28,11 @@ final class AckTracker {
     /** Half of the smallest window. A sender with more in flight may be waiting for room. */
     private static final int MAX_DEFERRABLE_PACKETS = 2;
 
-    /** The cells of a long message are larger than this, apart from the last. */
-    private static final int MAX_LONE_SIZE = Packets.MAX_SIZE * 3 / 4;
+    /** So many packets on a link that was idle are about one message. They fill no window. */
+    private static final int SHORT_BURST = 4;
 
-    /** Packets that are closer together than this are likely to share an ack. */
-    private static final int MIN_LONE_GAP_MILLIS = 100;
+    /** Packets that are closer together than this are of one burst. */
+    private static final int IDLE_MILLIS = 100;
 
     private final ReplayWindow packets = new ReplayWindow(WINDOW);
     private final FrameFilter frames = new FrameFilter();
@@ -44,6 +44,9 @@ final class AckTracker {
     private long arrivedAt = Long.MIN_VALUE;
     private long oldestUnreported;
     private int unreported;
+    /** The packets since the link was last idle, counted to one beyond {@link #SHORT_BURST}. */
+    private int inBurst;
+
     private int copiesLeft;
     private boolean pinged;
     private boolean outOfOrder;
@@ -69,7 +72,13 @@ final class AckTracker {
 
     /** Whether the next ack may be marked {@link Deferrable}, because its receiver need not act on it at once. */
     boolean isDeferrable() {
-        return !isUrgent() && unreported <= MAX_DEFERRABLE_PACKETS && !frames.hasGap();
+        if (pinged || frames.hasGap()) return false;
+        return unreported <= MAX_DEFERRABLE_PACKETS || inBurst <= SHORT_BURST;
+    }
+
+    /** Whether it has yet to acknowledge a packet that closely followed another. Their sender may be waiting for credit. */
+    boolean isInBurst() {
+        return unreported > 0 && inBurst > 1;
     }
 
     /** Whether so many packets are unacknowledged that some could leave the window before the turn ends. */
@@ -92,13 +101,14 @@ final class AckTracker {
     }
 
     /**
-     * Records the arrival of an ack-eliciting packet, and returns whether it is a short one on an idle link. Another
-     * seldom follows, so delaying its ack would only cost a wake-up (like Linux TCP's quick acks).
+     * Records the arrival of an ack-eliciting packet, and returns whether it is one of the first on a link that was idle.
+     * Their acks are not delayed, since a timer's wake-up costs more than a packet (like Linux TCP's quick acks). One that has
+     * overtaken another waits for it.
      */
-    boolean arrivesAlone(int size, long now) {
-        boolean alone = size <= MAX_LONE_SIZE && now > arrivedAt + MIN_LONE_GAP_MILLIS;
+    boolean beginsBurst(long number, long now) {
+        inBurst = now > arrivedAt + IDLE_MILLIS ? 1 : Math.min(inBurst, SHORT_BURST) + 1;
         arrivedAt = now;
-        return alone;
+        return inBurst <= SHORT_BURST && (number == 0 || packets.has(number - 1));
     }
 
     boolean hasAck() {

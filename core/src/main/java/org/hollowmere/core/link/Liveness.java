@@ -35,8 +35,8 @@ final class Liveness {
     private static final int PROBES_WITHOUT_ACK = 48;
 
     /**
-     * The dialler's interval, and on a quiet link the responder's too. It is just longer than the gap between one
-     * tunnel's lease renewals, so that those make these keepalives unnecessary.
+     * The dialler's interval, and on a quiet link the responder's too. It is just longer than the gap between a
+     * destination's lease renewals, so that those make these keepalives unnecessary.
      */
     private static final int SLOW_KEEPALIVE_MILLIS = 17_000;
 
@@ -61,6 +61,7 @@ final class Liveness {
     private long heardAt;
     private long sentAt;
     private long probedAt;
+    private long dueAt = Long.MIN_VALUE;
     private int probes;
     private int silentProbes;
     private int weight = 1;
@@ -115,10 +116,20 @@ final class Liveness {
         boolean backsOff = isSuspect() && silentProbes > 0 && othersAnswer && !lossy;
         if (late) weight = SLOW_PROBE_WEIGHT;
         else weight = backsOff ? Math.clamp(allowed - silentProbes, 1, SLOW_PROBE_WEIGHT) : 1;
-        probedAt = now;
+        probedAt = Math.max(now, dueAt);
         probes++;
         silentProbes += weight;
         return weight - 1;
+    }
+
+    /** A probe that leaves before its time counts from then all the same, so that the link fails no sooner. */
+    void onProbeDue(long at) {
+        dueAt = at;
+    }
+
+    /** How much sooner a suspected neighbour's next probe may leave, in a turn that happens anyway. Nothing waits for it. */
+    int probeLeadMillis(boolean proven, boolean held) {
+        return hasFailed(proven, held) ? 0 : weight * MAX_PROBE_GAP_MILLIS / 2;
     }
 
     boolean isSuspect() {

@@ -28,11 +28,57 @@ class DeferrableTest {
     }
 
     @Test
-    void aShortPacketOnAnIdleLinkIsAcknowledgedInTheTurnThatReadsIt() {
-        assertThat(millisUntilAckOf(100)).isLessThanOrEqualTo(network.delay + 2);
-        assertThat(millisUntilAckOf(100)).as("the link is no longer idle").isGreaterThan(network.delay + 8);
+    void theFirstPacketsOnAnIdleLinkAreAcknowledgedInTheTurnsThatReadThem() {
+        for (int i = 0; i < 4; i++) assertThat(millisUntilAckOf(1_000)).isLessThanOrEqualTo(network.delay + 2);
+        assertThat(millisUntilAckOf(100)).as("the link is busy").isGreaterThan(network.delay + 8);
         network.run(200);
-        assertThat(millisUntilAckOf(1_000)).as("more may follow").isGreaterThan(network.delay + 8);
+        assertThat(millisUntilAckOf(1_000)).isLessThanOrEqualTo(network.delay + 2);
+    }
+
+    @Test
+    void theAckOfAShortBurstMayWait() {
+        for (int i = 0; i < 4; i++) link.send(Node.frame(i, 1_000));
+        network.run(200);
+        assertThat(marks(receiver)).isNotEmpty().containsOnly(true);
+    }
+
+    @Test
+    void anUnhurriedFrameMayWaitHalfASecondAndIsNotSentAgainMeanwhile() {
+        receiver.frozen = true;
+        sendUnhurried(1);
+        network.run(600);
+        receiver.frozen = false;
+        network.run(1_000);
+
+        assertThat(marks(sender)).containsExactly(true);
+        assertThat(receiver.received).containsExactly(1);
+        assertThat(link.queued()).isZero();
+    }
+
+    @Test
+    void oneThatStaysUnreadIsSentAgainToWakeTheNeighbour() {
+        network.drop = packet -> Deferrable.is(packet.bytes(), packet.bytes().length);
+        sendUnhurried(1);
+
+        assertThat(network.runUntil(() -> !receiver.received.isEmpty())).isLessThan(900);
+        assertThat(marks(sender)).containsExactly(true, false);
+    }
+
+    @Test
+    void itHoldsBackNoOtherFrameAndDelaysNoRepair() {
+        link.send(Node.frame(1, 100));
+        sendUnhurried(2);
+        network.run(400);
+        assertThat(marks(sender)).containsExactly(false);
+
+        network.drop = _ -> true;
+        sendUnhurried(3);
+        network.run(10);
+        link.send(Node.frame(4, 100));
+        network.run(10);
+        network.drop = _ -> false;
+        assertThat(network.runUntil(() -> receiver.received.contains(4))).isLessThan(400);
+        assertThat(receiver.received).containsExactlyInAnyOrder(1, 2, 3, 4);
     }
 
     @Test
@@ -58,6 +104,10 @@ class DeferrableTest {
         link.send(Node.frame(2, 100));
         network.run(100);
         assertThat(marks(receiver)).containsExactly(false);
+    }
+
+    private void sendUnhurried(int number) {
+        link.sendUnhurried(Node.frame(number, 100), Link.Priority.EXPEDITED, null);
     }
 
     private long millisUntilAckOf(int size) {

@@ -48,10 +48,10 @@ class HostileDiallerTest {
 
     /** It may be read with a clock that is far behind, against which an expired message or record would pass. */
     @Test
-    void aFrameInADeferrablePacketIsNotDelivered() {
+    void aFrameInADeferrablePacketIsDeliveredOnlyAsTheTurnEnds() {
         byte[] frame = new WireWriter().u16(0).u16(4).u32(1).toBytes();
-        network.inject(from, victim.endpoint, seal(Packets.DEFERRABLE, 0, frame));
-        network.run(10);
+        byte[] packet = seal(Packets.DEFERRABLE, 0, frame);
+        assertThat(victim.links.receive(from, packet, packet.length)).isTrue();
         assertThat(victim.received).isEmpty();
 
         network.inject(from, victim.endpoint, seal(0, frame));
