@@ -136,6 +136,11 @@ public final class TunnelRpcClient {
         tunnels.onNoRoute();
     }
 
+    /** In the order of their turns. */
+    List<Tunnel.Outbound> outbound() {
+        return tunnels.outbound();
+    }
+
     boolean hasTunnels() {
         return !tunnels.outbound().isEmpty() && !tunnels.inbound().isEmpty();
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.record.DailyKeys;
 import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.router.App;
@@ -82,14 +83,7 @@ class CongestedRequestsTest {
     /** Their requests for it would be lost too, and the leases that they hold may be dead. */
     @Test
     void whenEveryReplicaIsSuspectedAQuorumIsSentTheNewVersionUnasked() {
-        var publication = new Publication(
-                owner.env,
-                network.relays.getFirst().netDb().floodfills(),
-                tunnelRpc,
-                new LookupObserver() {},
-                proxy(Publication.Listener.class, (_, _, _) -> null),
-                app.keys,
-                DailyKeys.of(network.crypto, app.destination().address(), DailyKeys.day(owner.now())));
+        Publication publication = publication();
         LeaseSet old = app.leaseSet();
         publication.renew(old, null);
         for (Machine replica : network.floodfills)
@@ -101,6 +95,33 @@ class CongestedRequestsTest {
         assertThat(bytesPosted.values())
                 .filteredOn(bytes -> bytes > old.preKey().kemPublic().length)
                 .hasSize(3);
+    }
+
+    @Test
+    void aReplicaThatCannotBeDialledGetsNoRenewalsBetweenTheUsualOnes() {
+        Publication publication = publication();
+        publication.renew(app.leaseSet(), null);
+        Contact dead = network.floodfills.getFirst().contact().withoutZeroRttKey();
+        publication.onNack(dead.id().revealPrefix(), Nack.UNREACHABLE);
+        assertThat(bytesPosted).containsKey(dead);
+        bytesPosted.clear();
+
+        publication.renew(app.leaseSet(), null);
+        assertThat(bytesPosted).isNotEmpty().doesNotContainKey(dead);
+        network.run(2 * Publisher.RENEW_EVERY_MILLIS);
+        publication.renew(app.leaseSet(), null);
+        assertThat(bytesPosted).containsKey(dead);
+    }
+
+    private Publication publication() {
+        return new Publication(
+                owner.env,
+                network.relays.getFirst().netDb().floodfills(),
+                tunnelRpc,
+                new LookupObserver() {},
+                proxy(Publication.Listener.class, (_, _, _) -> null),
+                app.keys,
+                DailyKeys.of(network.crypto, app.destination().address(), DailyKeys.day(owner.now())));
     }
 
     private Tunnel.Outbound observed(Tunnel.Outbound real) {

@@ -2,12 +2,17 @@ package org.hollowmere.core.netdb.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.hollowmere.core.netdb.floodfill.Floodfill;
 import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.tunnel.relay.EndpointHop;
+import org.hollowmere.core.tunnel.relay.RelayInstruments;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -17,15 +22,37 @@ class RenewalTest {
     private final App owner = network.relays.getFirst().host();
 
     @Test
-    void everyReplicaStaysFreshAndHalfAreNeverMoreThanOneRoundBehind() {
+    void everyReplicaStaysFreshAndAllAreRenewedTogether() {
         network.run(20_000);
+        int together = 0;
         for (int second = 0; second < 60; second++) {
             network.run(1_000);
             assertThat(agesOfProofs()).hasSize(Replication.REPLICAS).allMatch(age -> age < 18_000);
-            assertThat(agesOfProofs())
-                    .filteredOn(age -> age < 10_000)
-                    .hasSizeGreaterThanOrEqualTo(Replication.REPLICAS / 2);
+            if (Set.copyOf(agesOfProofs()).size() == 1) together++;
         }
+        assertThat(together).isGreaterThan(55);
+    }
+
+    /** The endpoint answers its neighbours, so only the missing reply shows the loss. */
+    @Test
+    void aRoundThatIsLostIsRepeatedThroughAnotherTunnelBeforeAnySignatureExpires() {
+        network.run(40_000);
+        var swallowing = new HashSet<Machine>();
+        for (Machine machine : Stream.concat(network.relays.stream(), network.floodfills.stream())
+                .toList()) {
+            machine.conduct = new RelayInstruments() {
+                @Override
+                public void forward(Onward onward, byte[] buffer, int offset, int length) {
+                    if (onward instanceof EndpointHop && swallowing.isEmpty()) swallowing.add(machine);
+                    if (!swallowing.contains(machine)) onward.send(buffer, offset, length);
+                }
+            };
+        }
+        for (int second = 0; second < 40; second++) {
+            network.run(1_000);
+            assertThat(agesOfProofs()).hasSize(Replication.REPLICAS).allMatch(age -> age < 21_000);
+        }
+        assertThat(swallowing).hasSize(1);
     }
 
     @Test

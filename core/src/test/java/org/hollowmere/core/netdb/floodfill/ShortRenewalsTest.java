@@ -22,7 +22,9 @@ import org.hollowmere.core.netdb.record.ShortRenewals;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.DeliveryInstruction;
+import org.hollowmere.core.tunnel.cell.InstructionEncoder;
 import org.hollowmere.core.tunnel.cell.Lease;
+import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -77,17 +79,19 @@ class ShortRenewalsTest {
     }
 
     @Test
-    void aRoundFitsACellOfTheMiddleSize() {
+    void aRoundToAllReplicasFitsOneCell() {
         var gateway = new Contact(new RouterId(env.randomKey()), Endpoint.ipv4(1, 1), new ZeroRttKey(env.randomKey()));
+        var encoder = new InstructionEncoder(RateClass.CHAT);
         int bytes = 0;
-        for (int i = 0; i < Replication.REPLICAS / 2; i++) {
+        for (int i = 0; i < Replication.REPLICAS; i++) {
             byte[] datagram = owner.seal(crypto, signedAt(START), i == 0 ? new Lease(gateway, 1, 0) : null);
-            bytes += new DeliveryInstruction(gateway.withoutZeroRttKey(), DeliveryInstruction.TO_FLOODFILL, datagram)
-                    .toBytes()
-                    .length;
+            var delivery =
+                    new DeliveryInstruction(gateway.withoutZeroRttKey(), DeliveryInstruction.TO_FLOODFILL, datagram);
+            encoder.encode(delivery, i, false, 0);
+            bytes += encoder.encode(delivery, i, false, 30_000).length;
         }
 
-        assertThat(CellFormat.OUTWARD.payloadFor(bytes)).isLessThan(CellFormat.OUTWARD.maxPayload());
+        assertThat(bytes).isLessThanOrEqualTo(CellFormat.OUTWARD.maxPayload());
     }
 
     private ShortRenewals introduce() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Random;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
@@ -81,6 +82,38 @@ class InstructionTableTest {
             decode(encode(1));
             assertThat(decoder.blocked()).isLessThan(InstructionEncoder.USES_PER_STORE);
         }
+    }
+
+    @Test
+    void aRequestGoesByIndexOnlyOnceItsFloodfillCannotBeOvertaken() throws Malformed {
+        byte[] first = request(gateway);
+        now += InstructionEncoder.IDLE_MILLIS - 1;
+        byte[] overtaking = request(gateway);
+        now++;
+        byte[] indexed = request(gateway);
+
+        assertThat(indexed.length).isLessThan(first.length - 40);
+        assertThatThrownBy(() -> decode(indexed)).isInstanceOf(Malformed.class);
+        for (byte[] cell : List.of(overtaking, first, indexed)) {
+            DeliveryInstruction delivery = decode(cell).deliveries().getFirst();
+            assertThat(delivery.to()).isEqualTo(gateway);
+            assertThat(delivery.leaseId()).isEqualTo(DeliveryInstruction.TO_FLOODFILL);
+            assertThat(delivery.bytes()).hasSize(88);
+        }
+    }
+
+    @Test
+    void aFloodfillThatHasMovedIsNotTakenForItsOldEntry() throws Malformed {
+        decode(request(gateway));
+        now += InstructionEncoder.IDLE_MILLIS;
+        var moved = new Contact(gateway.id(), Endpoint.ipv4(2, 2), null);
+
+        assertThat(decode(request(moved)).deliveries().getFirst().to()).isEqualTo(moved);
+    }
+
+    private byte[] request(Contact floodfill) {
+        var delivery = new DeliveryInstruction(floodfill, DeliveryInstruction.TO_FLOODFILL, new byte[88]);
+        return encoder.encode(delivery, floodfill.id().revealPrefix(), false, now);
     }
 
     /** Its datagram begins with its lease's id. */

@@ -118,7 +118,7 @@ class TunnelVectorsTest {
 
     /** Returns the first instruction. */
     private byte[] deliveryInstructions() throws Malformed {
-        vectors.section("A lease, the four delivery instructions, and the frame that an endpoint sends for each.\n"
+        vectors.section("A lease, the delivery instructions, and the frame that an endpoint sends for each.\n"
                 + "The gateway's contact also serves as the floodfill's.");
         Lease lease = vectors.lease();
         assertThat(Lease.read(new WireReader(vectors.hex("lease", lease::write))))
@@ -138,6 +138,15 @@ class TunnelVectorsTest {
             vectors.hex("instruction " + bytes[0], bytes);
             vectors.hex("frame for instruction " + bytes[0], instruction.frame());
             assertSameFields(decoder.decode(new WireReader(bytes)).deliveries().getFirst(), instruction);
+        }
+        var request = new DeliveryInstruction(
+                lease.gateway().withoutZeroRttKey(),
+                DeliveryInstruction.TO_FLOODFILL,
+                vectors.input("48-byte request", 48));
+        for (long now : new long[] {0, InstructionEncoder.IDLE_MILLIS}) {
+            byte[] bytes = encoder.encode(request, request.target(crypto), false, now);
+            vectors.hex("instruction " + bytes[0], bytes);
+            assertSameFields(decoder.decode(new WireReader(bytes)).deliveries().getFirst(), request);
         }
         return instructions.getFirst().toBytes();
     }
