@@ -31,7 +31,12 @@ public record TraceTag(
         PUBLICATION,
         ALIAS,
         DIRECTORY,
-        PROBE
+        PROBE;
+
+        /** Whether a destination sends it even while its application does nothing. */
+        boolean isUpkeep() {
+            return this == PUBLICATION || this == ALIAS || this == DIRECTORY || this == PROBE;
+        }
     }
 
     public TraceTag(Purpose purpose, @Nullable Object owner, List<Long> numbers, @Nullable Contact passedTo) {

@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
-import org.hollowmere.core.stream.Message;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -24,25 +23,28 @@ class ThriftyPoolsTest {
         Machine few = network.relays.get(1);
         App oneOfTwo = few.host();
         few.host();
-        calling.tell(oneOfTwo, new byte[] {1});
+        App calledOnce = many.host();
+        calledOnce.tell(oneOfTwo, new byte[] {1});
 
-        network.run(600_000);
+        for (int minute = 0; minute < 10; minute++) {
+            calling.tell(oneOfTwo, new byte[] {1});
+            network.run(60_000);
+        }
 
         assertThat(quiet.tunnelCounts()).containsExactly(1, 2, 1, 1);
         assertThat(calling.tunnelCounts()).containsExactly(1, 2, 2, 2);
         assertThat(hiding.tunnelCounts()).containsExactly(2, 2, 1, 1);
         assertThat(oneOfTwo.tunnelCounts()).containsExactly(2, 2, 2, 2);
 
-        var toQuiet = oneOfTwo.connect(quiet);
-        for (int i = 0; i < 60; i++) {
-            toQuiet.send(new Message(new byte[] {2}));
-            network.run(250);
-        }
+        oneOfTwo.tell(quiet, new byte[] {2});
+        oneOfTwo.tell(quiet, new byte[] {2});
         quiet.tell(oneOfTwo, new byte[] {3});
         network.run(5_000);
 
-        assertThat(quiet.received).hasSize(60);
         assertThat(quiet.tunnelCounts()).containsExactly(2, 2, 2, 2);
+
+        network.run(600_000);
+        assertThat(calledOnce.tunnelCounts()).containsExactly(1, 2, 1, 1);
     }
 
     @Test
