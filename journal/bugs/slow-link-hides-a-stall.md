@@ -12,3 +12,5 @@ Six seconds into the next stall they were not yet suspected, so the hops of thei
 **Fix.** An unlisted router also spares the hops while any of its links has become suspected and nobody has answered since. A guard cannot bring that about alone, as long as another answers.
 
 **Test.** Only that seed shows it, so a later change of random draws can hide it again.
+
+**Later.** Another change of draws showed it again. Every link in use had a timeout of 2 to 4 s, so after seven seconds none was suspected. The hops are now spared too if nobody has answered for 2 s while the tunnel's own link waits for an ack.

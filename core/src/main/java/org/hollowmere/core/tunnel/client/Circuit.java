@@ -210,7 +210,7 @@ public final class Circuit {
      */
     void penaliseHops() {
         // A link that has measured long round trips, as in an earlier stall, is suspected seconds after the others.
-        if (circuits.isLineStalled()) stalledAt = circuits.env().now();
+        if (circuits.isLineStalled(link)) stalledAt = circuits.env().now();
         boolean stalled = link.isSuspected() || stalledAt > circuits.env().now() - STALL_EXPLAINS_MILLIS;
         boolean excused = stalled && circuits.guards().waitsOutOutages();
         if (!excused || circuits.hasAnyoneAnsweredSince(stalledAt)) guard.onTunnelCarriedNothing();

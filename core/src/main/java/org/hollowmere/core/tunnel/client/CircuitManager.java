@@ -238,9 +238,10 @@ public final class CircuitManager {
         return unsafeWitnesses.has(witness);
     }
 
-    /** Whether some link has become suspected, and nobody has answered since. */
-    boolean isLineStalled() {
-        return suspectedAt > links.answeredAt();
+    /** Whether nobody has answered since some link became suspected, or for seconds although this one waits for an ack. */
+    boolean isLineStalled(Link link) {
+        long answeredAt = links.answeredAt();
+        return suspectedAt > answeredAt || (link.queued() > 0 && answeredAt < env.now() - Links.SILENCE_MILLIS);
     }
 
     boolean hasAnyoneAnsweredSince(long time) {
