@@ -97,11 +97,15 @@ final class Trace {
         return isDegraded(checker.timeline().hostOf(sent.who(row)), at) ? Obstacle.DEGRADED_OWN_LINE : Obstacle.NONE;
     }
 
+    /** The trace names only the gateway. If two tunnels in service share it, a datagram that was slow took the broken one. */
     private @Nullable Lifecycle behindGateway(int owner, int gateway, long at) {
-        return checker.tunnels().of(owner).reversed().stream()
+        List<Lifecycle> newestFirst = checker.tunnels().of(owner).reversed().stream()
                 .filter(tunnel -> tunnel.inbound() && tunnel.hops()[2] == gateway && tunnel.inServiceAt() <= at)
+                .toList();
+        return newestFirst.stream()
+                .filter(tunnel -> tunnel.outOfServiceAt() > at && isBroken(tunnel, at))
                 .findFirst()
-                .orElse(null);
+                .orElse(newestFirst.isEmpty() ? null : newestFirst.getFirst());
     }
 
     private boolean isBroken(Lifecycle tunnel, long at) {
