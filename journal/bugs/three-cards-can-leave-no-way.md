@@ -22,3 +22,6 @@ So the source must wait until the card's sight is old. One that stays open lets 
 
 **A second model agrees only for a list that the host cannot know.** A network file or an invitation is known to the host, which could keep its far ends off one marked card of each, and learn nothing of a source. That was not built, so this stays open.
 It would be simpler for the commands that write such a list to refuse one with no low card. One with twelve subnets nearly always has one.
+
+**Both commands now do,** `network` and `newsroom invite --routers` (`PublishedCards`). They know no relays, so they go by the usual bound. That is exact from about 55 relays up. In a smaller network a card just below it can still be a far end.
+So what stays open is a published list of a small network, and for that the commands would need a running router's list of relays.

@@ -196,12 +196,7 @@ final class DraftOptions {
                     "A network file needs the contact cards of relays in at least three different subnets.",
                     "Name a file of them with --cards.");
         }
-        List<Contact> contacts = cards.stream().map(RouterInfo::contact).toList();
-        if (!testnet && RelayRoles.unlikelyFarEnds(contacts, 0, Internet.PUBLIC).isEmpty()) {
-            throw new Problem(
-                    "Each of those relays may be the far end of a tunnel, so a source could join safely through none.",
-                    "Add the cards of relays in other subnets. Twelve subnets or more are best.");
-        }
+        PublishedCards.requireOneThatIsNoFarEnd(cards);
         return cards.stream().distinct().toList();
     }
 

@@ -1,5 +1,8 @@
 package org.hollowmere.daemon.cli;
 
+import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.node.BootstrapFile;
 import static java.util.Objects.requireNonNullElse;
 
 import java.nio.file.Files;
@@ -185,12 +188,13 @@ final class NewsroomCommand {
                     @Nullable
                     Path routers)
             throws Problem {
-        List<String> cards = routers == null ? List.of() : BootstrapOptions.cardsFrom(routers);
+        List<RouterInfo> cards = routers == null ? List.of() : BootstrapFile.read(routers, new SodiumCrypto());
         if (routers != null && cards.isEmpty())
             throw new Problem(
                     "There is no contact card in " + routers + ".", "Put three or more in it, or leave out --routers.");
+        PublishedCards.requireOneThatIsNoFarEnd(cards);
         change(admin -> {
-            Invitation invitation = admin.invite(cards);
+            Invitation invitation = admin.invite(cards.stream().map(RouterInfo::revealText).toList());
             System.out.println(invitation.link());
             System.err.println("It works once roster " + invitation.roster() + " has been published.");
         });

@@ -1,5 +1,10 @@
 package org.hollowmere.daemon.cli;
 
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.tunnel.path.RelayRoles;
+import org.hollowmere.core.link.Contact;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -91,6 +96,28 @@ class PastedInputTest {
 
         Files.writeString(file, mailed + "\r\n\r\nGreetings");
         assertThatThrownBy(() -> BootstrapFile.read(file, crypto)).hasMessageContaining("Line 8 ");
+    }
+
+    @Test
+    void anInvitationNeedsACardThatIsNoFarEnd(@TempDir Path stick) throws Exception {
+        var crypto = new SodiumCrypto();
+        var random = new SplittableRandom(1);
+        List<RouterInfo> relays = IntStream.range(0, 30)
+                .mapToObj(subnet -> Endpoint.ipv4((0x2000 + subnet) << 16 | 1, 7117))
+                .map(at -> RouterInfo.introduction(Seed.generate(random), at, crypto))
+                .toList();
+        List<Contact> contacts = relays.stream().map(RouterInfo::contact).toList();
+        List<String> lowestFirst = RelayRoles.unlikelyFarEnds(contacts, contacts.size(), Internet.PUBLIC).stream()
+                .map(relay -> relays.get(contacts.indexOf(relay)).revealText())
+                .toList();
+        Main.run("newsroom", "init", "The Courier", "--dir=" + stick);
+
+        Files.write(file, lowestFirst.subList(27, 30));
+        assertThat(Main.run("newsroom", "invite", "--routers=" + file, "--dir=" + stick))
+                .isNotZero();
+        Files.write(file, List.of(lowestFirst.get(0), lowestFirst.get(28), lowestFirst.get(29)));
+        assertThat(Main.run("newsroom", "invite", "--routers=" + file, "--dir=" + stick))
+                .isZero();
     }
 
     @Test
