@@ -42,3 +42,51 @@ At `b4b9e8d4`, with the same seed, commands and faults. Each router info is now 
 
 **The question:** does the network now form in time, and do returning routers join within 45 s? **The prediction:** it forms before the traffic, and is 60 to 75% busy when calm. Nothing fails in the power loss, and most restarts take under 45 s.
 After the partition, Asia's floodfills still fill their machines for half a minute with pings, and some messages fail.
+
+**It formed, and failed later,** for 51 core-hours. These machines were 13% slower than the first ones, and their hosts withheld much more: over 30% of their time on nine of them, at some point, and up to 65%. So the two runs compare only roughly.
+Three machines with 543 routers lost power at 76, 94 and 112 s, and Asia was cut off from 206 to 266 s.
+
+| | first | second |
+| --- | --- | --- |
+| a destination is ready after its first start, s: median, p99 | 47, 243 | 11.5, 83 |
+| CPU of a router over the whole run, ms a second | 32 | 26 |
+| calm, measured from outside: the median machine, and the busiest | never calm | **70%, 81%** |
+| calm: median wait; p99 of ten seconds | | 0.9 to 1.2 s; 2.5 to 5.9 s |
+| unexcused failures in the first 70 s | 11,000 | about 50 |
+| those from the first power loss until 170 s | | about 8, with a p99 of up to 15 s |
+| restarts that missed their 45 s | 1,400 of 2,009 | **1,499 of 2,033** |
+| failed in all | 65,344 | **72,525**, nearly all from 180 s on |
+| late outcomes or replies; violations of promise 5 | 74; 153 | 943; 63 |
+
+Nothing was doubled, reordered or falsely confirmed in the stories that were read, and promises 2 and 3 held.
+
+**The survivors outlast the loss of a tenth. The machines that return do not recover.** They were 98% busy from 20 s after their return to the end, three minutes later, with a seventh to a half of their addresses ready.
+One of the five busiest addresses was on such a machine, and had the most failures. Another stopped answering late in the run, perhaps on the machine whose host withheld half of its time. That was not traced.
+
+A returning machine starts about 180 routers in 120 s, the floodfills first. By arithmetic from its CPU times:
+
+| | CPU-seconds |
+| --- | --- |
+| a start and a join, of which the table's checks are about 0.8 | 2.8 for each router |
+| answering the pings of all other floodfills | about 2 for each floodfill |
+| all of that, for 87 floodfills and 94 others | about 680 |
+| what the machine has in 120 s, after forwarding and its host's share | about 620 |
+
+That leaves nothing for the routers' ordinary work. The floodfills then take over half of the machine, and the others, which run under `nice`, get a fifth.
+After the partition, the stacks of Asia's busy floodfills were 30% hashes for short ids and 28% handshakes. Three of its five machines were full for 20 s, where it had been 50.
+
+**The prediction** was right about forming and the survivors, and wrong about the restarts.
+
+## What this says of the full run
+
+**Its gates are not passed.** The rehearsal did not hold, and the busiest machine was at 81% while calm, where 55% is the limit.
+
+- A floodfill cost 23 ms a second and sent 136 packets, and another router 13 ms and 38. The floodfills here are also nearly all of the relays, so the full run's mean would be much the same.
+- Forwarding took 17% of a machine, and follows the packets. At 19.5 routers to a core, CPU and packets must both fall by a third, on machines whose hosts withhold little.
+- In the full run a returning machine has 9 floodfills, not 87, and would need about 460 of its 620 CPU-seconds for starts and joins. That is still too much beside the ordinary work.
+
+What is left to try, by its share of a return:
+
+1. A join's checks of the table. The subgroup is two thirds of each, and [that check stops an attack](../decisions/invalid-keys.md). A libsodium after 1.0.20 makes it in half the time. A router that has its disk could remember which router infos it has checked.
+2. A floodfill's ping as one signed packet, in place of a link.
+3. Short ids by SipHash of each router info's hash, as in BIP 152.
