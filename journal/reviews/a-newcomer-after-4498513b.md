@@ -22,3 +22,15 @@ Read at `57242e10` by a model that wrote none of the changes. It read only the R
 **Every class and method that the architecture names exists**, and is in the package that it gives, if it gives one. A script compared each name with the sources. That shows that they exist, and not that each does what its row says.
 
 Two names belong to two classes each. `PendingAcks` is in `core.stream.receive` and in `chat`, and `Planner` is in `mail.facts` and in `lab.scenario`. The page means the first of each, as its context shows.
+
+## Again, at `fe39cb7e`
+
+Another model did the same. **It found the right module and package each time, and the right class once.**
+
+| change | the guess | what the code says |
+| --- | --- | --- |
+| How often an idle link sends a keepalive | `core.link.Link` | `Liveness`, which the page did not name |
+| A SOCKS reply for a failed lookup | `daemon.socks.SocksConnection` | `Visitor` and `SocksReply`. The page had no row for SOCKS, SAM or sites, so the package was a guess from its likely name |
+| A cap on the size of a drop's letter | `DropPolicy`, in `mail` | Right |
+
+It checked by the files' names and one file's head. The page also said nothing of where the browser's page cleans pictures. `8e72cddb` added rows for these.

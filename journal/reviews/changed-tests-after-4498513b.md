@@ -84,3 +84,27 @@ Read from `037a0e42` to `57242e10` by another model that wrote none of the chang
 | `MailSearchTest` | Seed 704318 is added | Stricter |
 
 `DamagedPicturesTest`, `FileOptionsTest`, `ReadingTest`, `NewerSourceTest` and the rest of `DrawnPagesTest` only gained tests. The one of a damaged JPEG 2000 picture is expected to fail, for [a new bug](../bugs/damaged-jpeg-2000-hangs-the-cleaner.md).
+
+## From `353d3c74`, and then from `fe39cb7e`
+
+Read by a third model that wrote none of the changes. Of the range before `fe39cb7e`, it read only the first four rows.
+
+| test or rule | change | verdict |
+| --- | --- | --- |
+| `HostedMailTest.aLargeMailboxTakesMail…` | At most three puts, after at most two pages of names | Stricter in the counts. **But it had lost the bound of 12 KiB on a page**, so two pages could have listed a whole mailbox. That is restored, and passes |
+| `HostedStorageTest` | An ack has no label. Two tests are added | As strict: the same seeds and limits |
+| `FactFormatTest` | Labels and acks lack the fields of unproven acks | Rightly changed, with the format. A new test requires that such an old ack does not count. None reads an old label that lists earlier uses |
+| `PeerAllowanceTest` | Three tests are added | The others are unchanged |
+| `HostedStorageTest.aStartDoesNotWait…` | It must now pass. Its hourly sweep is made by a run that has not listed yet | Rightly changed: the helper's own listing had taken the facts that a real run's sweep sees. The load, seed and 40 s are the same |
+| `MailModel` | It judges the order across a resend | Stricter, since it skipped every keyed predecessor. Its allowance beside a liar lasts to the story's end, and does not ask that a host be silent |
+| the same rule, after seed 3700014 | An original may come again late, once it has been shown and an ack lies behind its resend | **Looser than its first form, and justified**: that ack says that the reader has the message, so this is a repeat |
+| the mail's random model | A ballot's listing is one call, not two | Fewer interleavings, but those of `FactStore.prepare`. Labels go after 8 days, as in the code |
+| `RandomStoriesTest`, `verify/models/mail/search`, `browse_leaks.py`, `journey.js` | More cases | Stricter. The old cases draw as before |
+| `MailSearchTest.main` | The shared runner | As strict: the same seeds and exit status |
+| `bench` | Routers start by the launcher, with the cache that users have | Other conditions, and nearer to a user's. **Its storms before and after `03e2a0e4` do not compare the product alone** |
+| the tests of mail, newsrooms, SOCKS and upgrades, and the fuzz targets | New signatures and places | As strict. `TypingTest`'s case of a host's key has moved to `MigrationTest` |
+
+Two changes were proposed to judges.
+
+- **A hung connection**, in a review's script, counted a reader whose peer was still reading the upload. That is no hang. A judge of standstills is as strict if it counts only bytes that an application has read, takes each direction that has bytes pending alone, and counts a connection that never ends.
+- **A long list on a narrow line** was to pass if 100 dead addresses were accepted. **That is weaker, and was refused.** The best design misses all twelve live addresses in 1.2% of bursts. The product tries 120 to 300 of a possible 935, and so misses them in 28 to 61%.

@@ -753,7 +753,9 @@ class HostedMailTest extends MailStories {
         Map<Boolean, List<Request>> isForTheEpoch = requests.stream()
                 .collect(Collectors.partitioningBy(
                         it -> it instanceof Request.Scan scan && !scan.bodies() && pages.contains(scan.after())));
-        assertThat(isForTheEpoch.get(true)).hasSizeLessThanOrEqualTo(3 * pages.size());
+        assertThat(isForTheEpoch.get(true))
+                .hasSizeLessThanOrEqualTo(3 * pages.size())
+                .allMatch(it -> ((Request.Scan) it).bytes() <= 12 << 10);
         assertThat(isForTheEpoch.get(false))
                 .hasOnlyElementsOfType(Request.Put.class)
                 .hasSizeLessThanOrEqualTo(3);
