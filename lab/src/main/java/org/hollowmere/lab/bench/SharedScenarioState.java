@@ -8,8 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.TreeMap;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.history.Names;
@@ -81,7 +81,7 @@ final class SharedScenarioState implements Names {
     private static final int SETTINGS = Setting.values().length;
     private static final int COLUMNS = Column.values().length;
 
-    // The settings, the delays between regions, the routers' rows, and two sorted indexes of key and number.
+    // The settings, the delays between regions, the routers' rows, and two hash tables of key and number.
     private final LongBuffer cells;
     private final int rows;
     private final int endpointIndex;
@@ -91,7 +91,7 @@ final class SharedScenarioState implements Names {
         this.cells = cells;
         rows = (int) (SETTINGS + get(Setting.REGIONS) * get(Setting.REGIONS));
         endpointIndex = rows + COLUMNS * (int) get(Setting.ROUTERS);
-        addressIndex = endpointIndex + 2 * (int) get(Setting.ROUTERS);
+        addressIndex = endpointIndex + 2 * places((int) get(Setting.ROUTERS));
     }
 
     /** Endpoints are listed by router, and addresses by destination. */
@@ -100,7 +100,11 @@ final class SharedScenarioState implements Names {
         Files.deleteIfExists(file);
         Files.createFile(file);
         LongBuffer cells = map(
-                file, SETTINGS + (long) regions * regions + (COLUMNS + 2L) * endpoints.size() + 2L * addresses.size());
+                file,
+                SETTINGS
+                        + (long) regions * regions
+                        + (long) COLUMNS * endpoints.size()
+                        + 2L * (places(endpoints.size()) + places(addresses.size())));
         cells.put(Setting.ROUTERS.ordinal(), endpoints.size())
                 .put(Setting.DESTINATIONS.ordinal(), addresses.size())
                 .put(Setting.REGIONS.ordinal(), regions);
@@ -201,22 +205,34 @@ final class SharedScenarioState implements Names {
         return search(addressIndex, (int) get(Setting.DESTINATIONS), address.revealPrefix());
     }
 
-    private void writeIndex(int at, List<Long> keys) {
-        var sorted = new TreeMap<Long, Integer>();
-        for (long key : keys) sorted.put(key, sorted.size());
-        if (sorted.size() < keys.size()) throw new IllegalArgumentException("two hosts have the same address");
-        for (var entry : sorted.entrySet()) cells.put(at++, entry.getKey()).put(at++, entry.getValue());
+    private void writeIndex(int index, List<Long> keys) {
+        for (int number = 0; number < keys.size(); number++) {
+            int at = find(index, keys.size(), keys.get(number));
+            if (cells.get(at + 1) != 0) throw new IllegalArgumentException("two hosts have the same address");
+            cells.put(at, keys.get(number)).put(at + 1, number + 1);
+        }
     }
 
     private int search(int index, int size, long key) {
-        for (int low = 0, high = size; low < high; ) {
-            int middle = (low + high) >>> 1;
-            long found = cells.get(index + 2 * middle);
-            if (found == key) return (int) cells.get(index + 2 * middle + 1);
-            if (found < key) low = middle + 1;
-            else high = middle;
+        int number = (int) cells.get(find(index, size, key) + 1) - 1;
+        return number < 0 ? HistoryWriter.NOBODY : number;
+    }
+
+    /**
+     * Where the key is, or would go, by linear probing. A place holds a key and its number plus one. Every packet is looked up,
+     * and a binary search among 40,000 would miss the processor's caches at most of its steps.
+     */
+    private int find(int index, int size, long key) {
+        int mask = places(size) - 1;
+        for (int place = (int) Bytes.scatter(key) & mask; ; place = (place + 1) & mask) {
+            int at = index + 2 * place;
+            if (cells.get(at + 1) == 0 || cells.get(at) == key) return at;
         }
-        return HistoryWriter.NOBODY;
+    }
+
+    /** A power of two that leaves at least half of them free. */
+    private static int places(int keys) {
+        return 4 * Integer.highestOneBit(keys | 1);
     }
 
     private static long key(Endpoint endpoint) {
