@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream;
 
+import java.util.List;
 import java.util.Locale;
 import org.hollowmere.core.wire.Malformed;
 
@@ -15,9 +16,11 @@ public enum Receipt {
     /** On the wire it takes the top two bits of another field's byte. */
     private static final int SHIFT = 6;
 
+    private static final List<Receipt> ALL = List.of(values());
+
     public static Receipt in(int shared) throws Malformed {
-        if (shared >> SHIFT >= values().length) throw new Malformed("unknown kind of receipt");
-        return values()[shared >> SHIFT];
+        if (shared >> SHIFT >= ALL.size()) throw new Malformed("unknown kind of receipt");
+        return ALL.get(shared >> SHIFT);
     }
 
     /** The other field, which must be below {@code limit}. */

@@ -241,8 +241,9 @@ public final class SendScheduler {
 
     /** Whether our tunnels compete with others for their rate, which may then fall at any time. */
     boolean areQueuesReported() {
-        return env.load().wasCongested()
-                || env.tunnels().outbound().stream().anyMatch(tunnel -> tunnel.queueDelayMillis() > 0);
+        if (env.load().wasCongested()) return true;
+        for (Tunnel tunnel : env.tunnels().outbound()) if (tunnel.queueDelayMillis() > 0) return true;
+        return false;
     }
 
     void onShortMessage(int bytes) {

@@ -87,14 +87,13 @@ final class DatagramWriter {
             @Nullable End end) {
         boolean firstOnRoute = route.handshakeAttempt != handshakeAttempt;
         route.handshakeAttempt = handshakeAttempt;
-        List<Fragment> fragments = slices.isEmpty()
-                ? List.of()
-                : slices.stream().map(sendBuffer::fragmentOf).toList();
-        List<Long> messages = asksFirst && ask != null && !session.isEstablished()
-                ? List.of(0L)
-                : slices.isEmpty()
-                        ? List.of()
-                        : fragments.stream().map(Fragment::seq).toList();
+        var fragments = new ArrayList<Fragment>(slices.size());
+        var numbers = new ArrayList<Long>(slices.size());
+        for (Slice slice : slices) {
+            fragments.add(sendBuffer.fragmentOf(slice));
+            numbers.add(fragments.getLast().seq());
+        }
+        List<Long> messages = asksFirst && ask != null && !session.isEstablished() ? List.of(0L) : numbers;
         TraceTag tag = tag(fragments.isEmpty() ? TraceTag.Purpose.ACK : TraceTag.Purpose.MESSAGE, messages);
         var datagrams = new ArrayList<Datagram>(1);
         if (firstOnRoute) {
