@@ -23,6 +23,7 @@ public final class DeliveryWindow {
     public final class Flight {
         private final long sentAt = timers.now();
         private final long deliveredBefore = delivered;
+        private final long bytesAhead = inFlight;
         private final int bytes;
         private boolean counts = true;
 
@@ -32,6 +33,8 @@ public final class DeliveryWindow {
 
         public void onAcknowledged() {
             delivered += bytes;
+            latestAt = timers.now();
+            latestMillis = age();
             sample(delivered - deliveredBefore, age());
             release();
         }
@@ -39,6 +42,19 @@ public final class DeliveryWindow {
         /** A large flight may still be in some queue, so no more is sent again than the peer has taken meanwhile. */
         public void onTimeout() {
             if (2 * inFlight >= size) size = Math.min(size, inTime(delivered - deliveredBefore, age()));
+        }
+
+        /**
+         * The round trip of the last flight to arrive since this one left, or 0. While a burst drains from a queue it is
+         * about as long as this one has been away.
+         */
+        public long othersMillis() {
+            return latestAt > sentAt ? latestMillis : 0;
+        }
+
+        /** How long what was sent before it takes on the narrowest line. */
+        public long slowestQueueMillis() {
+            return bytesAhead * QUEUE_MILLIS / LEAST_BYTES;
         }
 
         private long age() {
@@ -60,6 +76,8 @@ public final class DeliveryWindow {
     private long inFlight;
     private long delivered;
     private long shortestMillis = Integer.MAX_VALUE;
+    private long latestAt = Long.MIN_VALUE;
+    private long latestMillis;
     private long reportedUntil = Long.MIN_VALUE;
     private boolean awaited;
 
@@ -75,8 +93,9 @@ public final class DeliveryWindow {
     }
 
     public Flight onSent(int bytes) {
+        var flight = new Flight(bytes);
         inFlight += bytes;
-        return new Flight(bytes);
+        return flight;
     }
 
     /** One of the peer's gateways has reported a queue. */
@@ -100,7 +119,8 @@ public final class DeliveryWindow {
         return 2 * (isReported() ? Math.min(shortestMillis, QUEUE_MILLIS) : shortestMillis) + QUEUE_MILLIS;
     }
 
-    private boolean isReported() {
+    /** Whether one has in the last half minute. */
+    public boolean isReported() {
         return timers.now() < reportedUntil;
     }
 }

@@ -3,6 +3,7 @@ package org.hollowmere.core.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.hollowmere.core.tunnel.client.Tunnels;
 import org.junit.jupiter.api.Test;
 
 /** A burst to one peer, from a line that would carry all of it at once. */
@@ -74,6 +75,33 @@ class PeerAllowanceTest {
         assertThat(world.sentBy(alice, 0)).hasSizeBetween(100, 160);
         world.run(30_000);
         assertThat(world.ledger.letters).singleElement().matches(letter -> letter.delivered);
+    }
+
+    /** All timed out together after 1.5 s, and doubled the queue that they were in. */
+    @Test
+    void newStreamsThatAreQueuedBehindEachOtherAreNotSentAgain() {
+        world.run(61_000);
+        bob.gatewayDatagrams = 7;
+        bob.gatewayQueueMillis = 60_000;
+
+        offer(20, 3_000);
+        world.run(30_000);
+
+        assertThat(world.ledger.letters).hasSize(20).allMatch(letter -> letter.delivered);
+        assertThat(world.sentBy(alice, 0)).as("seven datagrams each").hasSizeLessThan(20 * 7 * 3 / 2);
+    }
+
+    /** A packet train has shown 670 kbit/s on a line of 128. */
+    @Test
+    void anEstimateOfOurLineThatIsFiveTimesTooHighFailsNoUpload() {
+        alice.uplinkDatagrams = 12;
+        alice.tunnels().line = new Tunnels.Line(670_000 / 8.0, Double.POSITIVE_INFINITY);
+
+        for (int i = 0; i < 3; i++)
+            alice.app().sendWhenThereIsRoom(alice.app().connect(world.destination().address), 240_000);
+        world.run(120_000);
+
+        assertThat(world.ledger.letters).hasSize(3).allMatch(letter -> letter.delivered);
     }
 
     private List<Stream> openStreams() {

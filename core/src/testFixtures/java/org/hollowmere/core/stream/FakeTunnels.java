@@ -39,6 +39,7 @@ final class FakeTunnels implements Tunnels {
     final List<In> ins = new ArrayList<>();
     final List<RouterId> takenForGuards = new ArrayList<>();
     long uplinkContentionMillis;
+    Line line = Tunnels.super.line();
     boolean routersOverloaded;
     long timesListed;
 
@@ -256,6 +257,11 @@ final class FakeTunnels implements Tunnels {
     @Override
     public CongestionState load() {
         return load;
+    }
+
+    @Override
+    public Line line() {
+        return line;
     }
 
     @Override

@@ -17,6 +17,8 @@ import org.hollowmere.lab.scenario.Conversation;
 import org.hollowmere.lab.scenario.Scenarios;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An application offers more than can be carried at once. There is no fault, so what is accepted must arrive. */
@@ -58,6 +60,21 @@ class BurstsTest {
     void parallelDownloadsToANarrowLine() throws Exception {
         run("events.0.from=server", "events.0.to=narrow", "network.lines.1.down_kbit=1000")
                 .assertArrived(4);
+    }
+
+    /** The first to be accepted waited at shut windows while later ones passed them, and timed out. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aHundredNewStreamsToANarrowDownlink(int seed) throws Exception {
+        run(
+                        "seed=" + seed,
+                        "events.0.from=server",
+                        "events.0.to=narrow",
+                        "events.0.streams=100",
+                        "events.0.size=3000",
+                        "network.lines.1.up_kbit=128",
+                        "network.lines.1.down_kbit=128")
+                .assertArrived(25);
     }
 
     @Test

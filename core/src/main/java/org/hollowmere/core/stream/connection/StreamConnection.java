@@ -500,7 +500,12 @@ final class StreamConnection
         admission.update(
                 sendBuffer.nextMessageBytes(),
                 unsent,
-                new Backlog.Part(inTransit, competes ? unsent : 0, sendBuffer.nextDeadline(), opening > 0));
+                new Backlog.Part(
+                        inTransit,
+                        competes ? unsent : 0,
+                        sendBuffer.nextDeadline(),
+                        underWay ? sendBuffer.inTransitSince() : Timers.NEVER,
+                        opening > 0));
     }
 
     /**

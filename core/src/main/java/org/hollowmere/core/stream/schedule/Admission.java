@@ -164,6 +164,7 @@ public final class Admission {
             if (conversations.inTransit() == 0) arrivedAt = timers.now();
             boolean moved = next.inTransit() != part.inTransit();
             backlog(lane).remove(peer, part);
+            allowances.onOldest(peer, part.since(), next.since());
             unsent = unsentBytes;
             // What is all in flight stays in the lane that it went by.
             if (unsent > 0) lane = laneFor(messageBytes);
@@ -196,9 +197,15 @@ public final class Admission {
             if (!fits(forPeer, toPeer, AHEAD_MILLIS) || !fits(part.inTransit(), toPeer, WAIT_FOR_PEER_MILLIS)) {
                 return Bottleneck.PEER;
             }
-            if (!allowances.admits(peer, conversations.costTo(peer), messageBytes)) return Bottleneck.PEER;
+            long ahead = conversations.costTo(peer);
+            if (wouldPassALateOne(ahead) || !allowances.admits(peer, ahead, messageBytes)) return Bottleneck.PEER;
             if (beyondATurn == 0 && isReservationFree()) return null;
             return fitsOwnTunnels(forPeer, beyondATurn) ? null : scheduler.ownBottleneck();
+        }
+
+        /** Unless the peer's gateways report a queue, an old message has more likely been lost or refused. */
+        private boolean wouldPassALateOne(long ahead) {
+            return allowances.isAnotherLate(peer, ahead, part.since()) && scheduler.areQueuesReportedAt(peer);
         }
 
         private boolean isShutOut() {
@@ -246,6 +253,7 @@ public final class Admission {
             double toPeer = scheduler.bytesPerSecondTo(peer);
             if (!fits(unsent, toPeer, AHEAD_MILLIS)
                     || !fitsBefore(deadline, transfers.inTransitTo(peer), messageBytes, toPeer)) return Bottleneck.PEER;
+            if (wouldPassALateOne(costTo(peer))) return Bottleneck.PEER;
             long placeKeptUntil = timers.now() + AHEAD_MILLIS / 2;
             if (!allowances.admitsInTurn(peer, costTo(peer), messageBytes, this, placeKeptUntil))
                 return Bottleneck.PEER;

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +16,11 @@ public final class Backlog {
      * @param inTransit what has yet to arrive, be it sent or not
      * @param queued what waits for our own tunnels. It is 0 while the stream waits for its peer, and so takes none of their rate
      * @param deadline when the message of its next fragment can no longer be handed over
+     * @param since when the oldest message that has yet to arrive was accepted, or {@link Timers#NEVER}
      * @param opening whether its peer has yet to answer
      */
-    public record Part(int inTransit, int queued, long deadline, boolean opening) {
-        static final Part NONE = new Part(0, 0, 0, false);
+    public record Part(int inTransit, int queued, long deadline, long since, boolean opening) {
+        static final Part NONE = new Part(0, 0, 0, Timers.NEVER, false);
 
         /** Its weight on the path to its peer. Streams share no datagram, and a session init is sent whole, again and again. */
         int cost() {
@@ -89,7 +91,7 @@ public final class Backlog {
         deadlines.merge(part.deadline, sign, Backlog::sumUnlessZero);
     }
 
-    private static @Nullable Integer sumUnlessZero(Integer one, Integer other) {
+    static @Nullable Integer sumUnlessZero(Integer one, Integer other) {
         return one + other == 0 ? null : one + other;
     }
 }

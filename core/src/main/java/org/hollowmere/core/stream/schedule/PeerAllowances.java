@@ -1,5 +1,8 @@
 package org.hollowmere.core.stream.schedule;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.ServiceRate;
@@ -40,6 +43,9 @@ final class PeerAllowances {
     private final IntSupplier firstBytes;
     private final ExpiringMap<Address, Peer> peers;
 
+    /** For each peer, how many streams' oldest message on its way was accepted at each time. */
+    private final Map<Address, TreeMap<Long, Integer>> acceptedAt = new HashMap<>(0);
+
     PeerAllowances(Timers timers, IntSupplier firstBytes) {
         this.firstBytes = firstBytes;
         this.timers = timers;
@@ -58,6 +64,28 @@ final class PeerAllowances {
             peer.rate.setBusy(true, timers.now());
             peers.put(address, peer);
         }
+    }
+
+    /** One stream's oldest message on its way is now another. These are the times of acceptance, or {@link Timers#NEVER}. */
+    void onOldest(Address address, long before, long after) {
+        if (before == after) return;
+        TreeMap<Long, Integer> ofPeer = acceptedAt.computeIfAbsent(address, _ -> new TreeMap<>());
+        if (before != Timers.NEVER) ofPeer.merge(before, -1, Backlog::sumUnlessZero);
+        if (after != Timers.NEVER) ofPeer.merge(after, 1, Backlog::sumUnlessZero);
+        if (ofPeer.isEmpty()) acceptedAt.remove(address);
+    }
+
+    /**
+     * Whether another stream's message to the peer is late, and a new one would take its turns. As in CoDel, its age shows the
+     * queue, whatever the rate seems to be.
+     */
+    boolean isAnotherLate(Address address, long ahead, long ownOldest) {
+        TreeMap<Long, Integer> ofPeer = ahead < BACKLOG_BYTES ? null : acceptedAt.get(address);
+        if (ofPeer == null) return false;
+        for (var oldest : ofPeer.headMap(timers.now() - QUEUE_MILLIS).entrySet()) {
+            if (oldest.getKey() != ownOldest || oldest.getValue() > 1) return true;
+        }
+        return false;
     }
 
     boolean admits(Address address, long ahead, int messageBytes) {

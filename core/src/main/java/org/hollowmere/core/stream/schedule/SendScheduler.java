@@ -47,6 +47,9 @@ public final class SendScheduler {
     /** What messages get of a line of 128 kbit/s. */
     private static final double UNKNOWN_LINE_PER_SECOND = 8_000;
 
+    /** Until a backlog has tested the estimate of a line. Packet trains have measured five times what a narrow one carries. */
+    private static final int UNTESTED_MARGIN = 8;
+
     /** What lookups, publications and keepalives take of a line, however narrow it is. */
     private static final double UPKEEP_PER_SECOND = 3_000;
 
@@ -212,11 +215,9 @@ public final class SendScheduler {
         double ofLine =
                 Math.max(PAYLOAD_SHARE * env.tunnels().line().known() - UPKEEP_PER_SECOND, UNKNOWN_LINE_PER_SECOND);
         double measured = measuredPerSecond(lane);
-        // An estimate that no backlog has tested can be nearly twice too high.
-        if (lane == Lane.TRANSFERS
-                && Double.isInfinite(measured)
+        if (Double.isInfinite(measured)
                 && env.tunnels().line().known() < env.tunnels().line().limit())
-            ofLine = Math.max(ofLine / 2, UNKNOWN_LINE_PER_SECOND);
+            ofLine = Math.max(ofLine / UNTESTED_MARGIN, UNKNOWN_LINE_PER_SECOND);
         return Math.min(Math.min(ofLine, measured), mostPerSecond());
     }
 
@@ -237,6 +238,11 @@ public final class SendScheduler {
     double bytesPerSecondTo(Address address) {
         PeerFlow peer = peers.get(address);
         return peer == null ? Double.POSITIVE_INFINITY : peer.bytesPerSecond();
+    }
+
+    boolean areQueuesReportedAt(Address address) {
+        PeerFlow peer = peers.get(address);
+        return peer != null && peer.window.isReported();
     }
 
     /** Whether our tunnels compete with others for their rate, which may then fall at any time. */

@@ -359,12 +359,22 @@ final class LossDetector {
         timeout += 2 * queueDelay;
         if (route.inFlight > PROBES) timeout += 2 * (route.tunnel.queueDelayMillis() + route.gatewayDelay(env.now()));
         if (route.highestArrived > datagram.counter) return datagram.at + timeout;
+        if (datagram.toPeer != null) timeout = behindOthers(datagram.toPeer, timeout);
         if (route.roundTrip == 0 && roundTrip.millis() > 0) timeout += timeout / 4;
         long max = Math.max(timeout, sendBuffer.isEmpty() ? MAX_IDLE_TIMEOUT_MILLIS : RestartTimers.MAX_RESEND_DELAY);
         for (int tries = 1; tries < timeouts && timeout < max; tries++) timeout += timeout / 2;
         if (overBudget) timeout = max;
         // While earlier datagrams keep arriving, this one is probably queued behind them.
         return Math.max(datagram.at + Math.min(timeout, max), route.lastArrival + timeoutMillis() / 2);
+    }
+
+    /** Other streams to the peer may have filled a queue that this one has not measured. If all retried, they would double it. */
+    private long behindOthers(DeliveryWindow.Flight flight, long timeout) {
+        long others = flight.othersMillis();
+        boolean isMeasured = roundTrip.millis() > 0;
+        if (isMeasured && others <= timeout) return timeout;
+        if (others > 0) return Math.max(timeout, StreamRtt.timeoutFor(2 * others));
+        return Math.clamp(flight.slowestQueueMillis(), timeout, Math.max(timeout, RestartTimers.MAX_RESEND_DELAY));
     }
 
     private void measure(Sent datagram, Ack ack) {

@@ -42,6 +42,7 @@ final class SessionInitPacer {
     private boolean peerLimits;
     private long backoff;
     private long busySince = Timers.NEVER;
+    private long busyAt = Long.MIN_VALUE;
     private long notBefore = Long.MIN_VALUE;
     private long recheckAt = Timers.NEVER;
     private long refusedAt = Timers.NEVER;
@@ -104,6 +105,9 @@ final class SessionInitPacer {
      * other new streams get through, this one only waits behind them.
      */
     void onGatewayBusy(long otherOpenedAt) {
+        // A longer pause than any backoff was spent behind our other streams, and was no try.
+        if (env.now() > busyAt + 2 * MAX_BACKOFF_MILLIS) busySince = Timers.NEVER;
+        busyAt = env.now();
         busySince = Math.min(busySince, env.now());
         if (env.now() - Math.max(busySince, otherOpenedAt) >= REFUSE_AFTER_MILLIS)
             refusedAt = Math.min(refusedAt, env.now());

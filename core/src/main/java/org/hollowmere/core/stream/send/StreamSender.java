@@ -703,6 +703,10 @@ public final class StreamSender implements Sender {
                 return Progress.NO_ROOM;
             }
             case WINDOW -> {
+                // Only an answer brings new leases, and the peer may have left those whose windows are shut.
+                if (!session.isEstablished()
+                        && env.now() >= refresh.dueWhileStuckAt(sendBuffer.oldestAcceptedAt())
+                        && refresh.request()) owner.wake();
                 owner.rearm();
                 return Progress.NO_ROOM_AT_PEER;
             }
