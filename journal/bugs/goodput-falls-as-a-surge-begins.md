@@ -16,4 +16,6 @@
 
 **Cause.** Not traced. In those seconds ten new destinations on each host build, publish and send on lines of 2 Mbit/s, and [their first long messages count as conversations](surge-fails-ordinary-messages.md). Lack of CPU is not ruled out.
 
+In virtual time the same fall comes from [the newcomers' builds](../decisions/one-admission.md#the-surge-1), four in five of which are refused. It happens even if they send nothing.
+
 **Tried.** Nothing beyond what that entry lists. It has no test that is expected to fail: the plan can pass.

@@ -9,4 +9,8 @@ An application on 128 or 256 kbit/s writes to 12 live addresses among 1,000 or 3
 
 Nothing that was accepted for a live address fails, so the five promises hold. The search counts it as a failure, since nothing was delivered.
 
-[The decision](../decisions/one-admission.md#a-long-list-on-a-narrow-line) has what was tried, and the argument that no design passes by more than chance. No second reader has seen that yet.
+[The decision](../decisions/one-admission.md#a-long-list-on-a-narrow-line) has what was tried, and the argument that no design passes by more than chance.
+
+**A second reader** agrees that no promise is broken, and that the best design would fail one such burst in 90. But this one tries 120 to 300 addresses of a possible 935, and so misses all twelve in 28 to 61% of them. So it stays open as a shortfall, and the judge is unchanged.
+
+**To try.** Look an address up once before its message is accepted, and let denials wait while others do. Within the 30 s that a new stream waits, that could try 510.

@@ -17,3 +17,6 @@ Twelve of the seeds 10,001 to 13,000 fail so. Every failure is explicit.
 Only 10682 was traced. One stream sent nothing for 12 s while newer ones to the same peer did, and its last two fragments then met timeouts of 11 s. The first window alone is ten seconds of such a line.
 
 **To try.** Let a late transfer keep the peer's window from newer ones, when its own lease's window is shut.
+
+**Since then** [five causes](../decisions/one-admission.md#bursts-to-and-from-128-kbits) have been cured, with `BurstsTest.aHundredNewStreamsToANarrowDownlink` and two tests in `PeerAllowanceTest`. The seeds above no longer name the same runs.
+Long messages to 128 kbit/s still take up to 44 of their 45 s, so it stays open.

@@ -108,4 +108,4 @@ It helps, but is no cure, and would slow the start of every upload in a quiet ne
 - The crowd's trials come together, 25 s after it was first held back, and still catch up as conversations. The worst half minute follows them.
 - Before any surge, 30 kB/s of chat makes the ends send 105 kB/s, and the three mail hosts as much again. Several relays are then full already.
 
-**To try next.** Find what the hosts send. Spread the trials at random.
+**To try next.** Find what the hosts send. Spreading the trials at random [has been tried, and lost](../decisions/one-admission.md#the-surge-1). That entry also shows that most of the wait comes from the newcomers' builds.
