@@ -6,12 +6,12 @@ Written by `scripts/journal-index`.
 
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [A busy mailbox with hosts takes minutes to open after a start](busy-mailbox-opens-slowly.md)
-- [Byte streams hung under heavy load and faults](byte-streams-hang-under-faults.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [A damaged JPEG 2000 picture keeps the cleaner busy](damaged-jpeg-2000-hangs-the-cleaner.md)
 - [An unlisted router with an empty disk stays away if its cards and the lowest third have died](empty-disk-and-dead-holders.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
+- [A reader's first mail can wait 10 s for a silent host](first-mail-waits-for-a-silent-host.md)
 - [A floodfill's records linked an unlisted router's IP address to its destination](floodfill-links-address-and-record.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
@@ -25,6 +25,7 @@ Written by `scripts/journal-index`.
 - [An unlisted router waits for ten minutes if only its far ends are left](only-far-ends-are-left.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A burst on a very narrow line can still lose an accepted message to its deadline](rare-timeouts-on-the-narrowest-lines.md)
+- [Machines that return with many routers stay full, and their restarts miss 45 s](returning-machines-stay-full.md)
 - [A hosting range that returns can find the relays full of spare tunnels](returning-range-finds-no-room.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
 - [A router whose round trips take over 5 s is not back within 45 s of a restart](round-trips-over-five-seconds.md)
@@ -128,6 +129,7 @@ Written by `scripts/journal-index`.
 - [A bad sector in one attachment blocked every backup](bad-sector-blocks-backups.md)
 - [A bad sector in a partial download kept its files from ever arriving](bad-sector-stops-a-download.md)
 - [On Linux, a router took its line for nearly four times as wide](batches-reorder-trains.md)
+- [One benchmark in 256 lost every router at its start](benchmark-address-ends-in-255.md)
 - [A large file filled a small drop, and never ended](big-file-jams-a-small-drop.md)
 - [A name under a stroke, or in unseen shapes and cells, left without a question](blacked-out-name-goes-unasked.md)
 - [A formula with a link and an empty result held its workbook back](blank-link-formula-is-refused.md)
@@ -146,6 +148,7 @@ Written by `scripts/journal-index`.
 - [A router that was a little short of CPU overflowed its modem](bursts-overflow-modem.md)
 - [One gateway could fail first contacts by saying "busy"](busy-gateway-fails-first-contacts.md)
 - [A site whose line was full did not notice a dead visitor](busy-site-misses-a-dead-visitor.md)
+- [Byte streams hung under heavy load and faults](byte-streams-hang-under-faults.md)
 - [A key that had been started could be cancelled](cancel-after-start-lifts-the-guard.md)
 - [Cancelling a key of bac96f4a made its seat look vacant](cancel-forgets-healthy-host.md)
 - [A web page's 105 became 10 to the 5th, and the reverse](cancelled-superscript-changes-a-number.md)
@@ -161,6 +164,7 @@ Written by `scripts/journal-index`.
 - [A chain of Opus streams kept its tags](chained-opus-keeps-its-tags.md)
 - [A file that was saved again after it was attached arrived cut to its old length](changed-file-is-cut.md)
 - [The chat's history was not encrypted](chat-is-not-encrypted.md)
+- [`chat --json` did not say that a message had been overtaken](chat-json-hides-an-overtaken-message.md)
 - [The chat said that the hosts keep a file whose first parts it had erased there](chat-says-hosts-keep-an-erased-file.md)
 - [The chat gave words to people for whom they were not meant](chat-sends-to-the-wrong-people.md)
 - [Two texts changed places in a history](chat-texts-change-places.md)
@@ -348,6 +352,7 @@ Written by `scripts/journal-index`.
 - [A forced spare folder dropped a hiring or a retention, and nobody was told](fork-drops-retention.md)
 - [A cleaned form lost its dates](form-loses-its-dates.md)
 - [A replaced host that was switched on again brought back a deleted tip](former-host-revives-a-deleted-tip.md)
+- [Chromium tells Google of the pages' forms](forms-are-told-to-google.md)
 - [A floodfill whose line had narrowed dropped forwarded lookups without a word](forwarded-lookups-are-dropped.md)
 - [`mail-hosts found` from a backup hid the loss of all mail](found-again-hides-lost-mail.md)
 - [Founding mail hosts in a network that had just started failed, with advice to wait an hour](founding-finds-no-safe-way.md)
@@ -859,6 +864,7 @@ Written by `scripts/journal-index`.
 - [The relays of one test shared a cipher, and now and then crashed](test-relays-share-a-cipher.md)
 - [With `--testnet`, the source's pages joined an invitation's public routers with their waits off](testnet-page-joins-public-routers.md)
 - [`--testnet` switched safeguards off on a real network too](testnet-was-consent.md)
+- [A file that began as text passed with whatever followed](text-hides-a-picture.md)
 - [A stranger's text drew a row that was exactly a contact's message](text-poses-as-a-contact.md)
 - [`send` exited with 0 and sent nothing if its text began with -h](text-taken-for-help.md)
 - [Stolen keys in a free slot raise no alarm, for any address](thief-in-a-free-slot.md)

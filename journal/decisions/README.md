@@ -3,6 +3,7 @@
 Written by `scripts/journal-index`.
 
 - [A hundred thousand streams to one address](a-hundred-thousand-streams.md)
+- [A page of many files](a-page-of-many-files.md)
 - [A phrase that a phone can stretch](a-phrase-that-a-phone-can-stretch.md)
 - [Where a source's start goes](a-sources-start.md)
 - [A transfer's first seconds](a-transfers-first-seconds.md)
@@ -33,6 +34,7 @@ Written by `scripts/journal-index`.
 - [Drops: mail for someone whose router is off](drops.md)
 - [Encrypting the chat's file](encrypting-the-chat.md)
 - [Erasing mail only by acks](erasing-only-by-acks.md)
+- [Erasing the picks of acknowledged mail](erasing-spent-picks.md)
 - [Facts at hosts: listing them, room for them, and moves](facts-at-hosts.md)
 - [Fail-stop: a router that meets a bug exits](fail-stop.md)
 - [Transfers at the speed of the line](fast-transfers.md)
@@ -117,6 +119,7 @@ Written by `scripts/journal-index`.
 - [A router's CPU and memory, with the options that ship](router-cpu-and-memory.md)
 - [A router's footprint: one thread, the quick compiler and a shared start-up cache](router-footprint.md)
 - [`share` and `get`: files from one person to another](share-and-get.md)
+- [Short names, and a secure context for sites](short-names.md)
 - [Backups that a bootstrap peer signs](signed-peer-lists.md)
 - [A stand-in for the cryptography in large simulations](sim-stand-in-crypto.md)
 - [Running one simulation on many threads](sim-windows.md)

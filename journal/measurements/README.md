@@ -14,6 +14,7 @@ Written by `scripts/journal-index`.
 - [40,000 real routers](forty-thousand-real.md)
 - [Floodfill hotspots](hotspots.md)
 - [Real processes against the simulator: first figures](lab-bench-against-sim.md)
+- [5,000 real routers with the full run's table](large-table-rehearsal.md)
 - [Mail a day after it became facts](mail-after-facts.md)
 - [The mailbox's search, before and after facts](mail-search-on-facts.md)
 - [A million devices, and 40,000 routers in the simulator](million.md)

@@ -55,6 +55,7 @@ Written by `scripts/journal-index`.
 - [The last check of the promises after `bac96f4a`](last-check-after-bac96f4a.md)
 - [Where the documents promise less than the brief](less-than-the-brief.md)
 - [Mail, the libraries, the network file and the page, on real processes](mail-and-new-clients-on-real-processes.md)
+- [Mail and the source's page, under bad disks, wrong clocks and liars](mail-and-the-page-under-bad-disks-and-liars.md)
 - [A check of mail's promises after mail became facts](mail-as-facts-on-real-processes.md)
 - [The newsroom's first checker, and its runs](newsroom-rounds.md)
 - [A second reading of the harness, and of four disputed rows](one-harness-second-reading.md)
