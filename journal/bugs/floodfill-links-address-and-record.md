@@ -2,10 +2,10 @@
 
     Findings: new
     Status: open
-    Test: FloodfillRecordsTest (two are expected to fail), scenarios/regressions/holders-among-replicas.json
+    Test: FloodfillRecordsTest (one is expected to fail), scenarios/regressions/holders-among-replicas.json
     Found by: a model that saw both in floodfills' memory at 4498513b, and another that looked for the link
 
-It is mended for holders of backups and for guards. It is open for contact cards, at a router's first start.
+No key is now sent to a floodfill that has the router's address. It stays open for [a router that must dial a floodfill which still keeps its last record](#what-is-left).
 
 ## The experiment
 
@@ -27,37 +27,34 @@ So whoever seized a floodfill had the IP address beside that day's blinded key, 
 
 ## Causes and cures
 
-| who had both | cure |
+The column "after" is that of the first cure, which had a rule for each role: no holder in a replica's subnet, `WITHDRAW` for a holder whose role had changed, and no record for a first hop. It missed two cases in 7 of 38 seeds of `--explore --ranges`, then a third in `BurstsTest`, and all cards.
+It also [broke promise 4](empty-disk-and-dead-holders.md). [One rule](../decisions/address-or-key.md) has replaced it.
+
+**The case of `BurstsTest`, traced** at fe39cb7e without that commit's line, in `alsoToSeveralPeersOnALineThatNobodyHasStated`:
+
+| s after the network's start | |
 | --- | --- |
-| A holder. In a small network those were up to two thirds of the relays, and only the lowest third are given no records | An unlisted router takes no holder in a subnet whose floodfill may be given records |
-| One of the three first holders, which were drawn before any role was known | It draws them once it knows the roles, and only if it has no guards by the next review |
-| A holder whose role had changed, for as long as its idle link lived | `WITHDRAW` takes the backup back, at the next review |
-| A guard whose role had changed. Only the guards of the destination's own outbound tunnels were passed over | An unlisted router shows no record or lookup to the first hop of any of its tunnels |
-| Such a guard that carried nothing, but stayed a proxy for good | It is let go while two others are up |
+| 4.0 | Only 16 relays are listed, so a floodfill is drawn as a guard, and is given the backup |
+| 6.0 | With 23 listed, floodfills are no longer guards. It is a replica by role, but is passed over as a first hop. It is dropped, and its tunnels linger |
+| 142.8 | Its last tunnel ends, so it is no longer passed over |
+| 147.2 | The next renewal gives it the record |
+| 153.3 | The next review of holders, of one every 30 s, withdraws the backup. Its link lapses later still |
 
-**The first version missed two cases**, which the new judge showed in 7 of 38 seeds of `--explore --ranges`. A guard that a new network had outgrown was no longer passed over, though it still carried tunnels. And a former holder was told to forget only if its role had changed by the time that it was let go.
-Six of the seven no longer fail (`HostingRangesTest`). The seventh is below.
-
-**A third case had no fault at all,** in `BurstsTest`. Guards that had lost their role still held backups, so the rule for holders now binds guards too, and that test passes. How the record reached its relay was not traced: probably between two of the guard's tunnels. A router can have one or two holders fewer by this, and the cost below was counted before it.
-
-The rule for holders goes by the public role. To pass over the router's own holders instead would have kept them all. But a floodfill that knows an address would then see that it never gets that record, and so that it holds that router's backup, without waiting for a restart.
-
-The simulator's judge now looks for a backup beside its router's record (`paired`, in [the history](../../docs/history.md)). It excuses a pair for 60 s after a router has come or gone.
-
-**Cost: promise 4 is no longer certain in one case.** Among 14 relays that are all floodfills, a server has 4.7 holders where it had 7.3; among 9, 3.0 and 3.9; among 20, 8.7 and 10.6; among 40, ten as before.
-If it loses its disk while its cards and all those holders are dead, [it does not come back](empty-disk-and-dead-holders.md). That took the death of two thirds, and can now happen with half. And [fewer relays see each restart](few-see-every-restart.md).
+So two timers raced, and the judge's one look, at 150 s, fell between them. The guess in fe39cb7e, that it came between two tunnels, was wrong. That commit took the backup away earlier, but left the link, which has the same address.
+`norOneThatWasItsGuardWhileTheNetworkWasSmall` makes this happen, looks every 50 ms, and fails at fe39cb7e.
 
 ## What is left
 
-- **After the roles have moved**, a former holder has both for up to a minute, and has an idle link for a minute or two more.
-- **If its link has failed meanwhile**, as in a partition, the backup cannot be taken back, and it has both for five minutes: `norOneThatWasCutOffMeanwhile`, and `./hollowmere sim --explore --ranges --seed 2021 --out out/cut`. That link ended at the partition and not with the record, so the linker above would not pair them. The judge does not excuse it.
-- **A card that is a replica** has the link when the first record comes, and keeps it for up to ten minutes. That is at a start without guards: the first, or one with an empty disk. `router --client` keeps its cards for that whole run.
-  It also asks a card for a record if no other replica gives one. Cards that are no floodfills avoid all of this.
+**A dial to a floodfill that keeps the last record.** It has both until that record lapses, 60 s after its last renewal. After a lost disk it is asked to forget within seconds. For a second reader, no design avoids this:
 
-None of this helps against a hostile card or holder that knows the address, which can [look it up and match the time](few-see-every-restart.md) without being a floodfill.
+1. A record is good for 24 s, for promise 3, and its owner cannot take it back without a tunnel.
+2. A router that has lost its disk knows only its cards. It cannot tell that start from a first one, nor which cards are replicas. One whose guards have all died, or all lost their role while a network forms, may have only replicas left.
+3. So it must dial such a floodfill, or wait until the record is gone.
 
-| cure for cards, none of them built | why not yet |
-| --- | --- |
-| Give the cards no record for ten minutes | Every floodfill may be a card. Where half of the replicas are, a quarter of first lookups would miss twice |
-| The same, but dial only three low cards, as a source does | The best candidate. It changes the first step of promise 4, whose sum has 0.2 s to spare |
-| Close the links to the cards before the first publication | One look at the records then shows nothing, but two still do. Calls that are open through them must be moved |
+Step 3 is the weak one. If floodfills kept nothing of a record beyond 27 s, a router could wait so long and have 18 s left, which is enough for most restarts but not for promise 4's sum. Every first start would wait too, and readers would lose *lapsed*.
+
+**A former holder that is not heard in time** after a lost disk has both until its first packet arrives, or for five minutes if none does within 30 s. So does any former holder if the router comes back at another port. Both need the roles to have moved meanwhile.
+
+**A floodfill that keeps a log** sees a card's link end, and a new record come a moment later. Nothing that keeps promise 4 hides that where the cards are the only floodfills. Such a card can [look up a known address and match the time](few-see-every-restart.md) without being a floodfill.
+
+**A cache node** may be given a copy of any record that others look up. The owner has no say in that.

@@ -13,3 +13,14 @@ It tries none at which a tunnel has ended in the last ten minutes. In the trace 
 **Why it stays.** Such a relay has seen where a tunnel leads. If it saw the router's address just as that tunnel fell silent, it could match the two. Promise 2 ranks higher, and no rule of anonymity was to be weakened.
 
 **To try.** A relay whose tunnel was closed in good order some minutes before has less to match than one whose tunnel has just died. And the rule is uneven: once anybody answers, the same relay may be drawn as a guard. One rule for both would be simpler, but must say what a far end can still learn.
+
+**Since holders are two thirds again,** the death of half of the relays leaves one that answers, and new guards are drawn at once (`itGoesOnWithoutARestartToo`). The seed above still fails. Five of its nine relays die or change keys, 64 s after the network's start.
+
+**For a second reader.** What is left cannot be cured without a leak:
+
+1. The router has heard nobody. Either its line is down, or all who may see its address are dead. It gets the same packets, none, in both cases, so it must act alike.
+2. In the second case promise 4 has it dial a far end within 45 s.
+3. So it does in the first, again and again. A line that returns during such a dial shows that far end the address, seconds after its tunnel or record fell silent, and seconds before they are back.
+4. Outages of a line are far more common than the death of two thirds of the relays, and one sight is enough.
+
+The first idea above does not help the seed. Inbound tunnels linger for 100 s after the roles have moved, so they are lost with the guards, and not closed in good order.

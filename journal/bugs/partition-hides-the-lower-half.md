@@ -37,3 +37,12 @@ The cost: of two hostile guards, one can go down to excuse the other's failures 
 | Refuse only the leases that a witness is on | The witness may be the host's outbound endpoint, which the desk cannot see |
 
 **Referrals do not help.** [A short list's cards now name substitutes](mail-hosts-finds-no-safe-way.md), but that cures a wrong guess about the roles. Here the roles are known, and there is no second low relay to name.
+
+**For a second reader: the first cause, with no low relay left.**
+
+1. Until the cut heals, the desk gets the same packets as if the hidden relays had died, so it acts alike.
+2. If they have died, it must call within 45 s, through a first hop that is left. All of those are in the upper half.
+3. After the heal that relay may be the host's endpoint, which the desk can neither see nor choose. It has seen the desk's address.
+4. So the desk waits until that sight is old, or lets one relay see both.
+
+With one low relay left, step 2 rests on the need for two proxies, which is a choice. So does the third guard of the second cause: without it, two hostile guards could keep a source to themselves for its whole visit. Neither was changed.

@@ -113,6 +113,10 @@ final class BackupDepositor {
         if (formerHolders.size() < HOLDERS_IF_SMALL) formerHolders.add(holder);
     }
 
+    void onPathsChanged() {
+        if (!extraHolders.values().stream().map(Holder::contact).allMatch(this::mayHold)) review.after(0);
+    }
+
     /** A later date would outrank every honest list. Without the network's time, the next review checks it. */
     private long latestDate() {
         return env.time().isSynchronised() ? env.time().now() + MAX_AHEAD_MILLIS : Long.MAX_VALUE;
@@ -140,9 +144,10 @@ final class BackupDepositor {
             if (isGone) onGone(holder.contact);
             else if (established) restoreHolder(holder.contact);
         }
+        if (established) formerHolders.removeIf(holder -> !mayHold(holder));
         if (!lists.isEmpty()) {
             if (established && wantsExtra) {
-                formerHolders.stream().filter(this::mayHold).forEach(this::addExtraHolder);
+                formerHolders.forEach(this::addExtraHolder);
                 formerHolders.clear();
                 addExtraHolders(holdersWanted(), source.relays());
             } else if (wantsFirst && formerHolders.isEmpty()) {
@@ -243,12 +248,7 @@ final class BackupDepositor {
     /** A holder must be alive to return its list, so a list that names the holder always leads to a live peer. */
     private void deposit() {
         List<Link> holders = holders();
-        // A former holder has its list for as long as its link lives, and may be given records only later.
-        for (Link former : List.copyOf(deposits.keySet())) {
-            if (holders.contains(former) || (former.isAlive() && mayHold(contactOf(former)))) continue;
-            if (former.isAlive()) former.send(new byte[] {BackupFormat.WITHDRAW});
-            deposits.remove(former);
-        }
+        deposits.keySet().retainAll(holders);
         for (Link holder : holders) {
             Deposit last = deposits.get(holder);
             boolean due = last == null || env.now() >= last.renewAt;
@@ -270,20 +270,14 @@ final class BackupDepositor {
                 .toList();
     }
 
-    /** A guard that has lost its role may have been given a record between two of its tunnels, so it is left out. */
     private List<Link> holders() {
         var holders = new ArrayList<>(source.guardLinks());
-        holders.removeIf(guard -> !mayHold(contactOf(guard)));
         holders.addAll(extraHolders.keySet());
         return holders;
     }
 
     private boolean isBootstrapPeer(RouterId router) {
         return bootstrap.stream().anyMatch(peer -> peer.id().equals(router));
-    }
-
-    private static Contact contactOf(Link holder) {
-        return new Contact(idOf(holder), holder.endpoint(), null);
     }
 
     private static RouterId idOf(Link holder) {

@@ -108,10 +108,21 @@ final class BackupStore {
         if (failed)
             offers.start(
                     link.endpoint(), cookies, BackupOffers.OFFER_FOR_MILLIS * deposit.paid / BackupOffers.FULL_PRICE);
-        env.timers().after(failed ? BackupOffers.OFFER_FOR_MILLIS : 0, () -> onWithdrawn(link));
+        env.timers().after(failed ? BackupOffers.OFFER_FOR_MILLIS : 0, () -> erase(link));
     }
 
-    void onWithdrawn(Link link) {
+    /** Also what came on other links, which may have failed, or be those of the router's last run. */
+    void onAskedToForget(Link link) {
+        if (!link.isProven() || link.dialled() != null) return;
+        Endpoint asker = link.endpoint();
+        offers.stop(asker);
+        for (Deposit deposit : List.copyOf(byLinkId.values())) {
+            if (deposit.link.endpoint().equals(asker)) erase(deposit.link);
+        }
+        links.hangUpOn(asker);
+    }
+
+    private void erase(Link link) {
         Deposit deposit = byLinkId.get(link.id());
         if (deposit == null || deposit.link != link) return;
         byLinkId.remove(link.id());

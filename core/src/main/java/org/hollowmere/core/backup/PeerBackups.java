@@ -21,7 +21,10 @@ public final class PeerBackups {
     /** The link frames of this type and above belong to this package. */
     public static final int FIRST_FRAME = BackupFormat.DEPOSIT;
 
-    public static final int LAST_FRAME = BackupFormat.WITHDRAW;
+    public static final int LAST_FRAME = BackupFormat.FORGET;
+
+    /** How long a holder keeps the backup of a link that has failed. */
+    public static final long KEPT_MILLIS = BackupOffers.OFFER_FOR_MILLIS;
 
     private final Environment env;
     private final List<Contact> bootstrap;
@@ -56,6 +59,16 @@ public final class PeerBackups {
         restorer.start();
     }
 
+    /** The relay erases the backups that came from our endpoint, and closes all links with it. */
+    public static void askToForget(Link link) {
+        link.send(new byte[] {BackupFormat.FORGET});
+    }
+
+    /** Some of the holders may have to be let go. */
+    public void onPathsChanged() {
+        depositor.onPathsChanged();
+    }
+
     /** Those that it has chosen beside the guards that carry its tunnels. */
     public List<Contact> holders() {
         return depositor.holdersToSave();
@@ -85,7 +98,7 @@ public final class PeerBackups {
             case BackupFormat.DEPOSIT -> store.onDeposit(link, PeerList.read(in.rest()));
             case BackupFormat.ASK_FOR_LIST -> signer.onAsked(in.end(link));
             case BackupFormat.SIGNED_LIST -> depositor.onSignedList(link.dialled(), PeerList.read(in.rest()));
-            case BackupFormat.WITHDRAW -> store.onWithdrawn(in.end(link));
+            case BackupFormat.FORGET -> store.onAskedToForget(in.end(link));
             default -> throw new Malformed("unknown frame");
         }
     }

@@ -370,6 +370,22 @@ public final class Links {
         table.closeAll();
     }
 
+    /** Closes the links that were dialled from this endpoint. */
+    public void hangUpOn(Endpoint dialler) {
+        table.matching(link -> !link.isDialler() && link.endpoint().equals(dialler))
+                .forEach(Link::hangUp);
+    }
+
+    /** The live links that we dialled, answered or not. */
+    public List<Link> dialledLinks() {
+        return table.matching(LinkEnd::isDialler);
+    }
+
+    /** Whether one of those leads to such an endpoint. */
+    public boolean hasDialled(Predicate<Endpoint> test) {
+        return table.anyMatch(link -> link.isDialler() && test.test(link.endpoint()));
+    }
+
     public int count() {
         return table.size();
     }

@@ -1,10 +1,11 @@
 package org.hollowmere.core.router;
 
-import java.util.Set;
 import org.hollowmere.core.backup.PeerBackups;
-import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.NetDb;
+import org.hollowmere.core.netdb.client.Disclosures;
 import org.hollowmere.core.tunnel.client.CircuitManager;
+import org.hollowmere.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** The layers that differ between a relay and a client. Who may see a router's address is decided here. */
@@ -17,6 +18,10 @@ sealed interface Assembly permits RelayAssembly, ClientAssembly {
     @Nullable
     PeerBackups backups();
 
-    /** The contact cards that have seen an unlisted router's address. The set may grow. */
-    Set<Contact> cardsToAvoid();
+    Disclosures disclosures();
+
+    default void onClosed(Link link, boolean failed) {}
+
+    /** No link has accepted a packet from this endpoint. */
+    default void onStrayPacket(Endpoint from) {}
 }

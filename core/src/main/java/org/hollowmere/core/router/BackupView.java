@@ -2,12 +2,12 @@ package org.hollowmere.core.router;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hollowmere.core.backup.BackupSource;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.NetDb;
-import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.membership.proxy.Proxies;
 import org.hollowmere.core.tunnel.cell.Onion;
 import org.hollowmere.core.tunnel.client.CircuitManager;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param proxies null unless the router is unlisted
  */
 record BackupView(
-        NetDb netDb, CircuitManager circuits, @Nullable Proxies proxies) implements BackupSource {
+        NetDb netDb, CircuitManager circuits, @Nullable Proxies proxies, Predicate<Contact> mayBeReplica)
+        implements BackupSource {
     @Override
     public List<Link> guardLinks() {
         return circuits.guardLinks();
@@ -75,17 +76,10 @@ record BackupView(
 
     @Override
     public Exposure exposureTo(Contact relay) {
-        if (mayBeReplica(relay)) return Exposure.ADDRESS_AND_DESTINATIONS;
+        if (mayBeReplica.test(relay)) return Exposure.ADDRESS_AND_DESTINATIONS;
         if (circuits.firstGuards().stream().anyMatch(guard -> guard.id().equals(relay.id()))) return Exposure.NONE;
         boolean isFarEnd = circuits.mayBeFarEnd(relay) || circuits.wasFarEnd(relay);
         return isFarEnd ? Exposure.ADDRESS_AND_DESTINATIONS : Exposure.ADDRESS;
-    }
-
-    /** By its role, whatever our keys are. If we passed over a replica for being our holder, it would learn that it is. */
-    private boolean mayBeReplica(Contact relay) {
-        FloodfillTable table = netDb.floodfills();
-        return table.members(table.subnet(relay.endpoint())).stream()
-                .anyMatch(floodfill -> !circuits.mayBeGuard(floodfill.contact()));
     }
 
     @Override

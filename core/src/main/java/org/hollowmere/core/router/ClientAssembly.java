@@ -2,14 +2,16 @@ package org.hollowmere.core.router;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.hollowmere.core.backup.PeerBackups;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.NetDb;
+import org.hollowmere.core.netdb.client.Disclosures;
 import org.hollowmere.core.netdb.membership.proxy.Proxies;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterProfile.Unlisted;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.client.CircuitManager;
 import org.hollowmere.core.tunnel.path.PathPolicy;
 import org.hollowmere.core.tunnel.path.PathPolicy.GuardRule;
@@ -22,7 +24,12 @@ final class ClientAssembly implements Assembly {
     private final Proxies proxies;
     private final NetDb netDb;
     private final CircuitManager circuits;
+    private final AddressTraces traces;
+    private final AddressSeparation separation;
     private final @Nullable PeerBackups backups;
+
+    /** Null unless it is a server that has no saved guards. */
+    private final @Nullable FormerNeighbours formerNeighbours;
 
     ClientAssembly(LowerLayers lower, Unlisted profile, Witnesses witnesses) {
         this.profile = profile;
@@ -43,8 +50,18 @@ final class ClientAssembly implements Assembly {
         var exposure = new PathPolicy.Exposure(
                 proxies.exposedTo(), this::backupHolders, () -> bridges(lower, witnesses), errand);
         circuits = lower.newCircuits(netDb, guardRule(profile, savedGuards), exposure);
-        backups = profile.isVisitor() ? null : lower.newBackups(new BackupView(netDb, circuits, proxies));
+        Timers timers = lower.env().timers();
+        traces = new AddressTraces(timers, lower.links());
+        separation = new AddressSeparation(timers, lower.links(), traces, netDb, circuits, proxies, errand != null);
+        backups = profile.isVisitor()
+                ? null
+                : lower.newBackups(new BackupView(netDb, circuits, proxies, separation::mayBeReplica));
         if (backups != null) lower.start(backups);
+        backupHolders().forEach(traces::onLeftBehind);
+        formerNeighbours = backups == null || savedGuards > 0
+                ? null
+                : new FormerNeighbours(timers, netDb.floodfills(), traces::onLeftBehind);
+        circuits.onPathsChanged(this::onPathsChanged);
     }
 
     @Override
@@ -63,8 +80,24 @@ final class ClientAssembly implements Assembly {
     }
 
     @Override
-    public Set<Contact> cardsToAvoid() {
-        return proxies.exposedTo();
+    public Disclosures disclosures() {
+        return separation;
+    }
+
+    @Override
+    public void onClosed(Link link, boolean failed) {
+        traces.onClosed(link, failed);
+    }
+
+    @Override
+    public void onStrayPacket(Endpoint from) {
+        if (formerNeighbours != null) formerNeighbours.onStrayPacket(from);
+    }
+
+    private void onPathsChanged() {
+        if (formerNeighbours != null) formerNeighbours.identify();
+        if (backups != null) backups.onPathsChanged();
+        separation.onPathsChanged();
     }
 
     /** With a route to none, its line may only be late. */

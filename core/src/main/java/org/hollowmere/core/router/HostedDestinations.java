@@ -56,7 +56,7 @@ final class HostedDestinations {
                 publish ? streamMemory.forPublished(published) : streamMemory.forUnpublished(),
                 on.circuits(),
                 on.netDb().floodfills(),
-                on.cardsToAvoid(),
+                on.disclosures(),
                 on.netDb()::relaySampleFor,
                 publish ? () -> tunnelHeadroomOf(address) : this::tunnelHeadroom,
                 lastVersions,

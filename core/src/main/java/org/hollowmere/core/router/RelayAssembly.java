@@ -1,10 +1,9 @@
 package org.hollowmere.core.router;
 
 import java.util.Optional;
-import java.util.Set;
 import org.hollowmere.core.backup.PeerBackups;
-import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.NetDb;
+import org.hollowmere.core.netdb.client.Disclosures;
 import org.hollowmere.core.router.RouterProfile.Listed;
 import org.hollowmere.core.tunnel.client.CircuitManager;
 import org.hollowmere.core.tunnel.path.PathPolicy.GuardRule;
@@ -18,7 +17,7 @@ final class RelayAssembly implements Assembly {
     RelayAssembly(LowerLayers lower, Listed profile) {
         netDb = lower.newNetDb(profile.floodfill(), null, () -> Optional.of(backups()));
         circuits = lower.newCircuits(netDb, GuardRule.RENEWABLE, null);
-        backups = lower.newBackups(new BackupView(netDb, circuits, null));
+        backups = lower.newBackups(new BackupView(netDb, circuits, null, _ -> false));
         lower.start(backups);
     }
 
@@ -38,7 +37,7 @@ final class RelayAssembly implements Assembly {
     }
 
     @Override
-    public Set<Contact> cardsToAvoid() {
-        return Set.of();
+    public Disclosures disclosures() {
+        return Disclosures.Public.ADDRESS;
     }
 }

@@ -3,8 +3,12 @@ package org.hollowmere.core.router;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import org.hollowmere.core.tunnel.relay.Relay;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All the relays that an unlisted server may show its address to die at once. Those that live may know its destination. */
@@ -33,11 +37,36 @@ class LowRelaysDieTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/empty-disk-and-dead-holders.md")
     void andWithAnEmptyOne() {
         killTheLowest(RELAYS / 2);
 
         assertReadyWithin(45_000, server.wipe().open(app.keys));
+    }
+
+    @Test
+    void itGoesOnWithoutARestartToo() {
+        killTheLowest(RELAYS / 2);
+
+        assertReadyWithin(45_000, app);
+    }
+
+    /** So no half can hold them all. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 9, 12, 14, 18})
+    void itsCardsAndHoldersAreOverHalfOfTheRelays(int relays) {
+        var other = new VirtualNetwork(relays, 0);
+        List<Machine> cards = other.floodfillsByPosition().subList(0, 3);
+        Machine hidden = other.join(cards.stream().map(Machine::introduction).toList());
+        hidden.becomeHiddenServer();
+        hidden.host();
+        other.run(60_000);
+        Map<String, String> backup = Map.of("kind", "peer_backup", "address", Relay.describe(hidden.endpoint));
+
+        assertThat(other.floodfills)
+                .filteredOn(relay -> cards.contains(relay)
+                        || relay.router().relayRecords().stream()
+                                .anyMatch(record -> record.entrySet().containsAll(backup.entrySet())))
+                .hasSizeGreaterThan(relays / 2);
     }
 
     @Test

@@ -1,8 +1,5 @@
 package org.hollowmere.daemon.cli;
 
-import org.hollowmere.core.netdb.record.RouterInfo;
-import org.hollowmere.core.crypto.SodiumCrypto;
-import org.hollowmere.node.BootstrapFile;
 import static java.util.Objects.requireNonNullElse;
 
 import java.nio.file.Files;
@@ -10,6 +7,8 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Folder;
@@ -19,9 +18,9 @@ import org.hollowmere.newsroom.admin.RosterPublication;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.Invitations;
+import org.hollowmere.node.BootstrapFile;
 import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.platform.Days;
@@ -194,7 +193,8 @@ final class NewsroomCommand {
                     "There is no contact card in " + routers + ".", "Put three or more in it, or leave out --routers.");
         PublishedCards.requireOneThatIsNoFarEnd(cards);
         change(admin -> {
-            Invitation invitation = admin.invite(cards.stream().map(RouterInfo::revealText).toList());
+            Invitation invitation =
+                    admin.invite(cards.stream().map(RouterInfo::revealText).toList());
             System.out.println(invitation.link());
             System.err.println("It works once roster " + invitation.roster() + " has been published.");
         });

@@ -17,7 +17,8 @@ final class PublishedCards {
                 .map(RouterInfo::contact)
                 .filter(card -> Internet.PUBLIC.mayDial(card.endpoint()))
                 .toList();
-        if (contacts.size() > 1 && RelayRoles.unlikelyFarEnds(contacts, 0, Internet.PUBLIC).isEmpty()) {
+        if (contacts.size() > 1
+                && RelayRoles.unlikelyFarEnds(contacts, 0, Internet.PUBLIC).isEmpty()) {
             throw new Problem(
                     "Each of those relays may be the far end of a tunnel, so a source could join safely through none.",
                     "Add the cards of relays in other subnets. Twelve subnets or more are best.");

@@ -1,10 +1,5 @@
 package org.hollowmere.daemon.cli;
 
-import org.hollowmere.core.wire.Internet;
-import org.hollowmere.core.wire.Endpoint;
-import org.hollowmere.core.tunnel.path.RelayRoles;
-import org.hollowmere.core.link.Contact;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,12 +12,17 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.tunnel.path.RelayRoles;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.NewsroomId;

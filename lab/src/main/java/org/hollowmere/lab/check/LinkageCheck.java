@@ -2,6 +2,8 @@ package org.hollowmere.lab.check;
 
 import static org.hollowmere.lab.check.Findings.at;
 
+import java.util.HashSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.hollowmere.core.tunnel.client.TraceTag.Purpose;
 import org.hollowmere.lab.history.Events;
@@ -18,7 +20,7 @@ final class LinkageCheck {
 
     static void check(Events network, Timeline timeline, Tunnels tunnels, Findings findings) {
         checkHoldings(network, timeline, findings);
-        checkBackups(network, timeline, findings);
+        checkPairs(network, timeline, findings);
         checkDatagrams(network, findings);
         for (int owner = 0; owner < timeline.destinations(); owner++) {
             for (Tunnels.Lifecycle tunnel : tunnels.of(owner)) checkPath(owner, tunnel, findings);
@@ -38,20 +40,27 @@ final class LinkageCheck {
         }
     }
 
-    private static void checkBackups(Events network, Timeline timeline, Findings findings) {
+    private static void checkPairs(Events network, Timeline timeline, Findings findings) {
         Table pairs = network.of(Kind.PAIRED);
+        var told = new HashSet<List<Integer>>();
         for (int row = 0; row < pairs.size(); row++) {
             long t = pairs.time(row);
             int destination = pairs.getInt(row, Kind.PAIRED.column("destination"));
-            int host = timeline.hostOf(destination);
-            if (IntStream.range(0, timeline.routers())
-                    .anyMatch(router -> router != host && timeline.cameOrWent(router, t - ROLES_SETTLE_MS, t)))
-                continue;
-            String story =
-                    "At %s, router %d held the lease record of destination %d, and the backup of its unlisted router."
-                            .formatted(at(t), pairs.who(row), destination);
+            boolean given = pairs.getInt(row, Kind.PAIRED.column("given")) != 0;
+            Kind.Trace beside = Kind.Trace.values()[pairs.getInt(row, Kind.PAIRED.column("beside"))];
+            if (!given && mayHaveHadToDial(timeline, timeline.hostOf(destination), beside, t)) continue;
+            if (!told.add(List.of(pairs.who(row), destination))) continue;
+            String story = "At %s, router %d %s the lease record of destination %d, beside a %s of its unlisted router."
+                    .formatted(at(t), pairs.who(row), given ? "was given" : "held", destination, Kind.code(beside));
             findings.violate(Promise.LINKAGE, t, story);
         }
+    }
+
+    /** Such a router may have to dial a relay that still holds its last record: a new guard, or a card after a restart. */
+    private static boolean mayHaveHadToDial(Timeline timeline, int host, Kind.Trace beside, long t) {
+        return IntStream.range(0, timeline.routers())
+                .filter(router -> router != host || beside == Kind.Trace.LINK)
+                .anyMatch(router -> timeline.cameOrWent(router, t - ROLES_SETTLE_MS, t));
     }
 
     private static void checkDatagrams(Events network, Findings findings) {

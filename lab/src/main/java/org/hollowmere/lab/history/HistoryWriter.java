@@ -66,9 +66,13 @@ public final class HistoryWriter implements AutoCloseable {
         add(Kind.BETRAYED, router, t);
     }
 
-    /** The router holds this destination's lease record, and the peer backup of its unlisted router. */
-    public void paired(long t, int router, int destination) {
-        add(Kind.PAIRED, router, t, destination);
+    /**
+     * The router holds this destination's lease record, and the IP address of its unlisted router.
+     *
+     * @param given whether the record has been stored or renewed just now
+     */
+    public void paired(long t, int router, int destination, Kind.Trace beside, boolean given) {
+        add(Kind.PAIRED, router, t, destination, beside.ordinal(), given ? 1 : 0);
     }
 
     /** What the operating system charged the router's process over the last {@code overMs}. */

@@ -46,7 +46,7 @@ public enum Kind {
     UNANSWERED(Subject.ROUTER),
     INSPECTED(Subject.ROUTER, word("place", Place.class), number("items")),
     LEAKED(Subject.ROUTER, word("place", Place.class), number("destination")),
-    PAIRED(Subject.ROUTER, number("destination")),
+    PAIRED(Subject.ROUTER, number("destination"), word("beside", Trace.class), flag("given")),
     USAGE(Subject.ROUTER, number("over_ms"), number("cpu_ms"), number("pss_kb")),
 
     DESTINATION(Subject.DESTINATION, number("router"), flag("hot")),
@@ -127,6 +127,12 @@ public enum Kind {
         DISK,
         LOG,
         METRICS
+    }
+
+    /** What a relay can hold of an unlisted router that has its IP address. */
+    public enum Trace {
+        LINK,
+        PEER_BACKUP
     }
 
     /** A relay's role for a datagram. All but the first hop see the destination's lease or blinded key. */

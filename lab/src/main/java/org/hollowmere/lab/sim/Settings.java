@@ -3,6 +3,8 @@ package org.hollowmere.lab.sim;
 import java.time.Instant;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.lab.scenario.Line;
+import org.hollowmere.lab.scenario.PlannedRouter;
 
 /**
  * What a scenario leaves to the simulator.
@@ -27,6 +29,11 @@ public record Settings(
 
     Settings withTrace(boolean on) {
         return new Settings(threads, standInCrypto, start, unruly, unlisted, on);
+    }
+
+    Line.Role roleOf(PlannedRouter router) {
+        Line line = router.line();
+        return unlisted && line.hasNat() && !line.sleeps() ? Line.Role.UNLISTED : line.role();
     }
 
     Crypto newCrypto() {

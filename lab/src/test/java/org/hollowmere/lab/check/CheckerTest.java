@@ -142,10 +142,18 @@ class CheckerTest {
     @Test
     void catchesABackupBesideItsRoutersRecordUnlessTheRolesHaveJustMoved() throws IOException {
         history.killed(100_000, 3);
-        history.paired(99_000, 2, 1);
-        history.paired(159_000, 4, 1);
+        history.paired(99_000, 2, 1, Kind.Trace.PEER_BACKUP, false);
+        history.paired(159_000, 4, 1, Kind.Trace.PEER_BACKUP, false);
 
-        assertStories("linkage", "router 2 held the lease record of destination 1, and the backup");
+        assertStories("linkage", "router 2 held the lease record of destination 1, beside a peer_backup");
+    }
+
+    @Test
+    void nothingExcusesARecordThatIsGivenToARelayWithItsRoutersAddress() throws IOException {
+        history.killed(100_000, 3);
+        history.paired(101_000, 4, 1, Kind.Trace.LINK, true);
+
+        assertStories("linkage", "router 4 was given the lease record of destination 1, beside a link");
     }
 
     @Test

@@ -255,7 +255,7 @@ class PlantedFaultsTest {
                 NO_ROLES,
                 ANY_PATH_STAYS,
                 alwaysSays("tunnel.client.TunnelPool#mayBeGateway", true),
-                alwaysSays("netdb.client.TunnelRpcClient#mayBeGuard", false),
+                alwaysSays("netdb.client.TunnelRpcClient#isPassedOver", false),
                 alwaysSays("tunnel.client.PathConflicts#isShown", false));
         Table linked = History.open(out).network().of(Kind.LINKED);
         assertThat(report(out).at("/violations/linkage").asInt()).isEqualTo(linked.size());

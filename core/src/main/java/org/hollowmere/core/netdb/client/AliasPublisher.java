@@ -131,7 +131,8 @@ final class AliasPublisher {
     private void onStored() {
         if (isHeldByMost()) retry.cancel();
         if (whenFindable == null) return;
-        if (days.firstEntry().getValue().holders.size() < Math.min(ACKS_NEEDED, table.subnetCount())) return;
+        Day today = days.firstEntry().getValue();
+        if (today.holders.size() < Math.clamp(today.replicas.size(), 1, ACKS_NEEDED)) return;
         Runnable first = whenFindable;
         whenFindable = null;
         first.run();

@@ -361,9 +361,14 @@ final class Lookup {
         return table.subnetCount() < FEWER_CACHE_NODES_FROM ? 1 : 2;
     }
 
-    /** If the replicas have just changed, the owner may still be storing its record at the former ones. */
+    /**
+     * If the replicas have just changed, the owner may still be storing its record at the former ones. And possible holders
+     * of backups are not given every record.
+     */
     private void deny() {
-        fail(table.isSettledAround(key.revealPrefix()) ? candidates.denial() : LookupClient.Failure.TIMEOUT);
+        boolean isSure = table.isSettledAround(key.revealPrefix())
+                && candidates.isDeniedByOne(replica -> !tunnelRpc.mayBeHolder(replica));
+        fail(isSure ? candidates.denial() : LookupClient.Failure.TIMEOUT);
     }
 
     private void giveUp() {

@@ -14,7 +14,6 @@ import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.networkfile.HeldFile;
 import org.hollowmere.core.networkfile.NetworkFile;
 import org.hollowmere.core.time.Timer;
-import org.hollowmere.core.tunnel.client.PathConflicts;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +103,7 @@ public final class NetworkFileFetcher {
         private void askForMore() {
             timer.after(SILENCE_MILLIS);
             while (pieces.size() < Math.min(count, received + WINDOW)) {
-                TunnelRpcClient.TunnelPair pair = through.choosePair(new PathConflicts(), tunnelTurn, floodfill);
+                TunnelRpcClient.TunnelPair pair = through.choosePairForPublicData(tunnelTurn, floodfill);
                 if (pair == null) {
                     end(false);
                     return;

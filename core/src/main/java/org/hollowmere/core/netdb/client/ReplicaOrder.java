@@ -22,7 +22,7 @@ public final class ReplicaOrder {
 
     private ReplicaOrder() {}
 
-    static boolean isLarge(FloodfillTable table) {
+    public static boolean isLarge(FloodfillTable table) {
         return table.subnetCount() >= LARGE_TABLE;
     }
 

@@ -3,9 +3,9 @@ package org.hollowmere.core.netdb.client;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.link.Contact;
@@ -47,7 +47,7 @@ public final class TunnelRpcClient {
 
     private final Environment env;
     private final Tunnels tunnels;
-    private final Set<Contact> cardsToAvoid;
+    private final Disclosures disclosures;
     private final RpcTimeout margin = new RpcTimeout();
     private final ExpiringMap<Long, Awaited> awaited;
 
@@ -57,9 +57,8 @@ public final class TunnelRpcClient {
      */
     private final ExpiringMap<Long, Boolean> silent;
 
-    /** @param cardsToAvoid the contact cards of an unlisted router, which see its address */
-    public TunnelRpcClient(Environment env, Tunnels tunnels, Set<Contact> cardsToAvoid) {
-        this.cardsToAvoid = cardsToAvoid;
+    public TunnelRpcClient(Environment env, Tunnels tunnels, Disclosures disclosures) {
+        this.disclosures = disclosures;
         this.env = env;
         this.tunnels = tunnels;
         awaited = new ExpiringMap<>(env.timers(), 15_000, 4096);
@@ -86,17 +85,22 @@ public final class TunnelRpcClient {
 
     /** The floodfills that should hold the data for a position, in order of preference. */
     List<RouterInfo> nearest(FloodfillTable table, long position, int count) {
-        return ReplicaOrder.of(table, position, count, this::mayBeGuard, tunnels::mayBeGateway);
+        return ReplicaOrder.of(
+                table,
+                position,
+                count,
+                floodfill -> isPassedOver(floodfill) || disclosures.hasAddress(floodfill),
+                this::isUsedByAll);
     }
 
     /**
-     * The floodfills that other publishers choose. In a large table this includes our own guards, although they must
-     * not be asked. Their substitutes would hold nothing, and those honest NOT_FOUND replies would count towards the
-     * quorum.
+     * The floodfills that other publishers choose. This includes those that have our address, and in a large table our
+     * own guards, although they must not be asked. Their substitutes would hold nothing, and those honest NOT_FOUND
+     * replies would count towards the quorum.
      */
     List<RouterInfo> nearestForLookup(FloodfillTable table, long position, int count) {
-        if (!ReplicaOrder.isLarge(table)) return nearest(table, position, count);
-        return ReplicaOrder.of(table, position, count, tunnels::mayBeGuard, tunnels::mayBeGateway);
+        Predicate<Contact> skipped = ReplicaOrder.isLarge(table) ? tunnels::mayBeGuard : this::isPassedOver;
+        return ReplicaOrder.of(table, position, count, skipped, this::isUsedByAll);
     }
 
     /**
@@ -109,10 +113,22 @@ public final class TunnelRpcClient {
         return choosePair(conflicts, turn, turn + turn / 2, routerInfos);
     }
 
+    /** Every request that has a key comes this way, so that none goes to a floodfill which has our IP address. */
     @Nullable
     TunnelPair choosePair(PathConflicts conflicts, int turn, int inboundTurn, RouterInfo... routerInfos) {
         List<Contact> floodfills =
                 Arrays.stream(routerInfos).map(RouterInfo::contact).toList();
+        if (floodfills.stream().anyMatch(disclosures::hasAddress)) return null;
+        return pairFor(floodfills, conflicts, turn, inboundTurn);
+    }
+
+    /** For a request that names no destination, and is the same whoever makes it. */
+    @Nullable
+    TunnelPair choosePairForPublicData(int turn, RouterInfo floodfill) {
+        return pairFor(List.of(floodfill.contact()), new PathConflicts(), turn, turn + turn / 2);
+    }
+
+    private @Nullable TunnelPair pairFor(List<Contact> floodfills, PathConflicts conflicts, int turn, int inboundTurn) {
         Tunnel.Outbound out = pick(tunnels.outbound(), turn, floodfills, conflicts::permits);
         if (out != null && out.isJammed()) {
             out = Objects.requireNonNullElse(pick(tunnels.outbound(), turn + 1, floodfills, conflicts::permits), out);
@@ -194,19 +210,22 @@ public final class TunnelRpcClient {
         return tunnel.window(Lane.LOOKUPS).hasRoom();
     }
 
-    /** Whether it lately timed out, or is a card. */
+    /** Whether it lately timed out, is a card, or is not given the records of unlisted routers. */
     boolean isLastResort(RouterInfo floodfill) {
-        return silent.has(floodfill.id().revealPrefix()) || isCard(floodfill);
+        return silent.has(floodfill.id().revealPrefix()) || isCard(floodfill) || mayBeHolder(floodfill);
+    }
+
+    boolean mayBeHolder(RouterInfo floodfill) {
+        return tunnels.mayBeHolder(floodfill.contact());
     }
 
     /** A card has seen this router start, and could match that with a lookup. */
     boolean isCard(RouterInfo floodfill) {
-        return cardsToAvoid.contains(floodfill.contact().withoutZeroRttKey())
-                || tunnels.couldUnmask(floodfill.contact());
+        return disclosures.hasSeenStart(floodfill.contact()) || tunnels.couldUnmask(floodfill.contact());
     }
 
     boolean mayShowLookupTo(RouterInfo floodfill) {
-        return !tunnels.couldUnmask(floodfill.contact()) && !mayBeGuard(floodfill.contact());
+        return !tunnels.couldUnmask(floodfill.contact()) && !isPassedOver(floodfill.contact());
     }
 
     /** Whether there are floodfills that hold records, and all of them {@linkplain Tunnels#couldUnmask could unmask} us. */
@@ -252,6 +271,7 @@ public final class TunnelRpcClient {
 
     /** Only lookups need 0-RTT, and the key for it would take room in the cell. */
     void post(TunnelPair pair, RouterInfo floodfill, List<byte[]> datagrams, TraceTag traceTag) {
+        if (traceTag.purpose() != TraceTag.Purpose.DIRECTORY) disclosures.onGivenRecord(floodfill.contact());
         post(pair, floodfill.contact().withoutZeroRttKey(), datagrams, traceTag);
     }
 
@@ -271,10 +291,14 @@ public final class TunnelRpcClient {
     }
 
     /** Also checks our current guards, because a guard that later becomes a floodfill remains a guard. */
-    boolean mayBeGuard(Contact floodfill) {
+    private boolean isPassedOver(Contact floodfill) {
         return tunnels.mayBeGuard(floodfill)
-                || tunnels.hidesBehind(floodfill)
+                || (disclosures.sparesHolders() && tunnels.mayBeHolder(floodfill))
                 || tunnels.outbound().stream().anyMatch(out -> out.hasGuard(floodfill));
+    }
+
+    private boolean isUsedByAll(Contact floodfill) {
+        return tunnels.mayBeGateway(floodfill) && !tunnels.mayBeHolder(floodfill);
     }
 
     private static <T extends Tunnel> @Nullable T pick(

@@ -2,12 +2,12 @@ package org.hollowmere.core.tunnel.client;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.AdaptiveTimeout;
 import org.hollowmere.core.flow.CoDel;
@@ -73,9 +73,6 @@ public final class CircuitManager {
     private final ProvisionalPaths provisionalPaths;
     private final ExpiringMap<Long, Boolean> formerFarEnds;
     private final Set<Circuit> all = new LinkedHashSet<>();
-    /** How many of those begin at each relay. A guard that has been dropped carries its tunnels until they expire. */
-    private final Map<Endpoint, Integer> firstHops = new LinkedHashMap<>(4);
-
     private final LongObjectHashMap<Circuit> byId = new LongObjectHashMap<>();
     private final Map<TunnelObserver.BuildResult, Long> results = new EnumMap<>(TunnelObserver.BuildResult.class);
 
@@ -83,6 +80,7 @@ public final class CircuitManager {
     private final PathPolicy.@Nullable Errand errand;
 
     private Runnable buildListener = () -> {};
+    private Runnable pathsListener = () -> {};
 
     public CircuitManager(Environment env, Internet internet, Links links, RelayList relays, PathPolicy policy) {
         errand = policy.errand();
@@ -144,6 +142,11 @@ public final class CircuitManager {
         buildListener = listener;
     }
 
+    /** It is called before each build, when a circuit has ended, and every few seconds in a small network. */
+    public void onPathsChanged(Runnable listener) {
+        pathsListener = listener;
+    }
+
     public SavedGuards savedGuards() {
         return guards.saved().keepingOnly(selector::mayDial);
     }
@@ -172,6 +175,22 @@ public final class CircuitManager {
         return roles().mayBeGuard(floodfill);
     }
 
+    /** See {@link RelayRoles#mayBeHolder}. */
+    public boolean mayBeHolder(Contact floodfill) {
+        return roles().mayBeHolder(floodfill);
+    }
+
+    /** See {@link RelayRoles#countsAs}. */
+    public Predicate<Endpoint> sameOperatorAs(Contact relay) {
+        long operator = roles().operatorOf(relay);
+        return other -> roles().operatorOf(other) == operator;
+    }
+
+    /** For a router that hides its address, which must not dial that floodfill while it keeps the record. */
+    public void onGivenRecord(Contact floodfill) {
+        guards.onGivenRecord(floodfill);
+    }
+
     public boolean mayBeFarEnd(Contact relay) {
         return roles().allow(relay, RelayRoles.Role.FAR_END);
     }
@@ -181,10 +200,12 @@ public final class CircuitManager {
         return roles().mayBeAnyonesFarEnd(relay.endpoint());
     }
 
-    /** Whether a circuit ends in this relay's subnet, or one that was built lately did. */
+    /** Whether a circuit ends in this relay's subnet, or one that was built lately did, or it may still hold our record. */
     public boolean wasFarEnd(Contact relay) {
         long subnet = internet.subnet(relay.endpoint());
-        return formerFarEnds.has(subnet) || all.stream().anyMatch(circuit -> farEndSubnet(circuit) == subnet);
+        return formerFarEnds.has(subnet)
+                || guards.mayHoldRecord(relay)
+                || all.stream().anyMatch(circuit -> farEndSubnet(circuit) == subnet);
     }
 
     public void restoreGuards(SavedGuards saved) {
@@ -214,12 +235,6 @@ public final class CircuitManager {
     /** Whether even expedited frames have a long wait for this router's uplink. */
     boolean isUplinkBacklogged() {
         return links.queueDelayMillis(Link.Priority.EXPEDITED) >= CoDel.TARGET_MILLIS;
-    }
-
-    /** See {@link Tunnels#hidesBehind}. */
-    boolean hidesBehind(Contact router) {
-        return selector.policy().exposure() != null
-                && firstHops.keySet().stream().anyMatch(hop -> roles().operatorOf(hop) == roles().operatorOf(router));
     }
 
     /** While a witness may be a far end of the peer, and so see it answer, no call is safe through anyone. */
@@ -320,7 +335,6 @@ public final class CircuitManager {
         buildListener.run();
         provisionalPaths.onPathDrawn();
         all.add(circuit);
-        firstHops.merge(hops.getFirst().endpoint(), 1, Integer::sum);
         byId.put(circuit.id, circuit);
         return circuit;
     }
@@ -342,9 +356,9 @@ public final class CircuitManager {
     }
 
     void forget(Circuit circuit) {
-        if (all.remove(circuit))
-            firstHops.computeIfPresent(circuit.hops.getFirst().endpoint(), (_, count) -> count == 1 ? null : count - 1);
+        all.remove(circuit);
         byId.remove(circuit.id);
+        pathsListener.run();
         if (circuit.wasBuilt()) formerFarEnds.put(farEndSubnet(circuit), true);
     }
 
@@ -369,6 +383,7 @@ public final class CircuitManager {
         roles().update(relays);
         for (Circuit circuit : List.copyOf(all)) circuit.checkRoles();
         if (errand != null) links.dropReflectors(roles()::mayBeFarEndEvenIfNoneIsDead);
+        pathsListener.run();
         // With too few relays to place them, the bounds are the usual ones only for the time being.
         if (!roles().areUsual() || relays.counted().size() < Onion.HOPS) review.after(REVIEW_ROLES_MILLIS);
     }

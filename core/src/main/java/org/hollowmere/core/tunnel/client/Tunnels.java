@@ -21,8 +21,8 @@ public interface Tunnels {
     /** Also decided by a public rule. A floodfill that may be a guard must not be asked for a record, or given one. */
     boolean mayBeGuard(Contact floodfill);
 
-    /** Whether this router hides its address, and that one sees it as the first hop of any destination's tunnel. */
-    default boolean hidesBehind(Contact router) {
+    /** A public rule again. Such a floodfill is not given the records of unlisted routers, and is asked last. */
+    default boolean mayBeHolder(Contact floodfill) {
         return false;
     }
 

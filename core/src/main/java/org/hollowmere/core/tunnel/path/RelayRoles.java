@@ -51,6 +51,9 @@ public final class RelayRoles {
 
     private static final int MIN_TO_DRAW_FROM = 3;
 
+    /** With fewer floodfills among the far ends, those below are needed for records. */
+    private static final int FEWEST_REPLICAS = 2;
+
     /** Each role carries a third of all hops, and needs at least half of that share of the capacity. */
     private static final double MIN_CAPACITY_SHARE = 1.0 / Onion.HOPS / 2;
 
@@ -85,6 +88,9 @@ public final class RelayRoles {
 
     /** Empty while the bounds are the usual ones: a network that large has guards enough without its floodfills. */
     private Set<RouterId> possibleGuards = Set.of();
+
+    /** 0, unless there are too few relays that are no floodfills to hold backups. */
+    private long holdersBelow;
 
     /** {@code expectedBack} is {@link PathPolicy.Errand#known}, or null in a router that is no errand. */
     RelayRoles(Internet internet, Reputation reputation, @Nullable Collection<Contact> expectedBack) {
@@ -133,9 +139,9 @@ public final class RelayRoles {
     /** Places the bounds among the relays that are listed now. */
     public void update(RelayList relays) {
         var capacities = new TreeMap<Long, Long>();
-        working(relays)
-                .forEach(relay -> capacities.merge(
-                        position(relay.contact()), Math.min(relay.upKbit(), PathSelector.ORDINARY_KBIT), Math::max));
+        List<RelayList.Entry> working = working(relays);
+        working.forEach(relay -> capacities.merge(
+                position(relay.contact()), Math.min(relay.upKbit(), PathSelector.ORDINARY_KBIT), Math::max));
         long[] positions =
                 capacities.keySet().stream().mapToLong(Long::longValue).toArray();
         int count = positions.length;
@@ -169,6 +175,7 @@ public final class RelayRoles {
                 : guardsAmong(relays).stream()
                         .map(relay -> relay.contact().id())
                         .collect(Collectors.toUnmodifiableSet());
+        holdersBelow = !areUsual() && relays.isProvisional() && haveEnoughReplicas(working, relays) ? farEndsFrom : 0;
     }
 
     /** Whether the network is so large that every router has the same bounds, whichever relays it knows. */
@@ -229,6 +236,21 @@ public final class RelayRoles {
     /** Whether this floodfill could be drawn as a guard. It says nothing about whether it has been. */
     public boolean mayBeGuard(Contact floodfill) {
         return possibleGuards.contains(floodfill.id());
+    }
+
+    /**
+     * Whether a floodfill here is left free to hold unlisted routers' backups, and so is not given their records. It is
+     * then no far end, so that two thirds of the relays can be holders, and one of them outlives any half.
+     */
+    public boolean mayBeHolder(Contact floodfill) {
+        return holdersBelow > 0 && position(floodfill) < holdersBelow;
+    }
+
+    private boolean haveEnoughReplicas(List<RelayList.Entry> working, RelayList relays) {
+        return subnetsOf(inRole(working, Role.FAR_END).stream()
+                        .filter(relay -> relays.sharesSubnetWithFloodfill(relay.contact()))
+                        .toList())
+                >= FEWEST_REPLICAS;
     }
 
     /** Whether a list has enough of each role to draw paths from. */

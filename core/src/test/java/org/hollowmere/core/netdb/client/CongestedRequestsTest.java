@@ -6,7 +6,6 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.link.Contact;
@@ -39,7 +38,7 @@ class CongestedRequestsTest {
         default -> method.invoke(app.tunnels(), arguments);
     });
 
-    private final TunnelRpcClient tunnelRpc = new TunnelRpcClient(owner.env, tunnels, Set.of());
+    private final TunnelRpcClient tunnelRpc = new TunnelRpcClient(owner.env, tunnels, Disclosures.Public.ADDRESS);
 
     /** A lookup is what ends the resends to a restarted peer's old leases. */
     @Test

@@ -1,6 +1,7 @@
 package org.hollowmere.core.netdb.membership.proxy;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -145,6 +146,27 @@ public final class Proxies {
         keepsCards = false;
     }
 
+    /** Stops using such cards and stand-ins, the highest first, as long as enough other proxies answer. */
+    public void leaveIfSpare(Predicate<Contact> which) {
+        List<Contact> unwanted = Stream.concat(usesCards ? cards.stream() : Stream.empty(), standIns.stream())
+                .filter(which)
+                .toList();
+        for (Contact proxy :
+                RelayRoles.unlikelyFarEnds(unwanted, unwanted.size(), internet).reversed()) {
+            if (!areEnough(all().filter(other -> !other.equals(proxy)))) continue;
+            cards.remove(proxy);
+            standIns.remove(proxy);
+        }
+    }
+
+    /** Stops using a card or a stand-in if any guard answers, though another must then be found. */
+    public void leaveForGood(Contact proxy) {
+        if (paths.guardsInUse().stream().map(Contact::withoutZeroRttKey).noneMatch(this::isAnswering)) return;
+        cards.remove(proxy);
+        standIns.remove(proxy);
+        otherPeers.remove(proxy);
+    }
+
     /** A live view of the cards that were drawn, and of the other peers that have been dialled in their place. */
     public Set<Contact> exposedTo() {
         return Collections.unmodifiableSet(exposedTo);
@@ -213,12 +235,13 @@ public final class Proxies {
     }
 
     /**
-     * Who of the other peers and of {@code more} could stand in. A far end has seen where a tunnel leads, and must not
+     * Who of the other peers, the holders and {@code more} could stand in. A far end has seen where a tunnel leads, and must not
      * see whose it was.
      */
     List<Contact> possibleStandIns(List<Contact> more) {
         Set<Contact> inUse = all().collect(Collectors.toSet());
-        return Stream.concat(otherPeers.stream(), more.stream())
+        return Stream.of(otherPeers, more, paths.holders())
+                .flatMap(Collection::stream)
                 .distinct()
                 .filter(peer -> !inUse.contains(peer) && !paths.wasFarEnd(peer))
                 .toList();
@@ -230,7 +253,7 @@ public final class Proxies {
      */
     List<Contact> inOrderOfSweep() {
         List<Contact> holders = paths.holders();
-        List<Contact> candidates = possibleStandIns(holders);
+        List<Contact> candidates = possibleStandIns(List.of());
         Set<Contact> low = lowerHalf(List.copyOf(otherPeers));
         var turns = new HashMap<Contact, Integer>();
         for (List<Contact> kind : env.sample(candidates, candidates.size()).stream()
@@ -277,6 +300,10 @@ public final class Proxies {
                 .distinct()
                 .filter(proxy -> !isAnswering(proxy))
                 .toList();
+    }
+
+    List<Contact> unaskedGuards() {
+        return lasting().filter(guard -> !wasAsked(guard)).toList();
     }
 
     boolean isAnswering(Contact proxy) {

@@ -10,31 +10,44 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.netdb.record.BlindedKey;
 import org.hollowmere.core.netdb.record.DailyKeys;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.lab.history.HistoryWriter;
+import org.hollowmere.lab.history.Kind;
 import org.hollowmere.lab.scenario.Line;
 import org.hollowmere.lab.scenario.PlannedRouter;
 
 /**
- * Searches a relay's records for a pair that ties an unlisted router's IP address to one of its destinations: its peer
- * backup, and that destination's lease record. The two fall silent together when the router stops.
+ * Searches a relay's records for a pair that ties an unlisted router's IP address to one of its destinations: that
+ * destination's lease record, and a link with the router or its peer backup. The two begin and end together.
  */
-record HeldBackups(World world, Crypto crypto, long wallClock) {
-    /** The destinations whose lease records it holds beside their routers' backups. */
-    List<Integer> pairedIn(List<Map<String, Object>> records) {
-        Set<String> keys = field(records, "lease_record", "blinded_key").collect(Collectors.toSet());
+record HeldAddresses(World world, Crypto crypto, long wallClock) {
+    record Pair(int destination, Kind.Trace beside) {}
+
+    /** Among all the lease records that it holds. */
+    List<Pair> pairsIn(List<Map<String, Object>> records) {
+        return pairs(field(records, "lease_record", "blinded_key").collect(Collectors.toSet()), records);
+    }
+
+    List<Pair> pairsWith(BlindedKey key, List<Map<String, Object>> records) {
+        return pairs(Set.of(HexFormat.of().formatHex(key.reveal())), records);
+    }
+
+    private List<Pair> pairs(Set<String> keys, List<Map<String, Object>> records) {
         if (keys.isEmpty()) return List.of();
-        return field(records, "peer_backup", "address")
-                .map(this::routerAt)
-                .distinct()
-                .filter(router -> router != HistoryWriter.NOBODY)
-                .map(world.plan().routers()::get)
-                .filter(router -> router.line().role() == Line.Role.UNLISTED)
-                .flatMap(HeldBackups::destinationsOf)
-                .filter(destination -> keys.contains(blindedKeyOf(destination)))
+        return Stream.of(Kind.Trace.values())
+                .flatMap(trace -> field(records, Kind.code(trace), "address")
+                        .map(this::routerAt)
+                        .distinct()
+                        .filter(router -> router != HistoryWriter.NOBODY)
+                        .map(world.plan().routers()::get)
+                        .filter(router -> world.settings().roleOf(router) != Line.Role.RELAY)
+                        .flatMap(HeldAddresses::destinationsOf)
+                        .filter(destination -> keys.contains(blindedKeyOf(destination)))
+                        .map(destination -> new Pair(destination, trace)))
                 .toList();
     }
 
