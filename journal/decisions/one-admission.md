@@ -184,3 +184,57 @@ Simulated, 150 routers. Only seeds 12 and 13 of `everyday` compare this change w
 
 Not reached: a network that never has enough CPU, [receipts as a surge begins](../bugs/goodput-falls-as-a-surge-begins.md), and downloads by SOCKS to a narrow line on real processes.
 In the surge's first ten seconds, the crowd's publications take 120 to 140 kB/s and its builds more, while ordinary messages fall to a third or less. Neither has a window, so that is where to look.
+
+## The third day
+
+2027-01-10, on three cores. [Byte streams](../bugs/byte-streams-hang-under-faults.md) now have a limit on their wait too.
+
+### Bursts to and from 128 kbit/s
+
+The search fails one seed in 250, and every commit reshuffles which. So it cannot compare two designs. These figures are from its networks, with every narrow line at 128 kbit/s and one kind of burst, where a third of the runs failed.
+Traces of seven failures showed five causes.
+
+1. **The first burst was sent twice.** New streams have no sample of their own, so about 30 timed out together after 1.5 s. 140 kB became 280, which is 25 s of the line. A timeout now allows for what other streams have put before it.
+2. **Later messages passed the first ones.** Those had met "busy", and waited at shut windows. The rate that the later ones measured let still more in. Admission now also goes by the age of the peer's oldest message.
+3. **An unanswered stream kept leases that the peer had left,** for 40 s, since only a timeout or a backoff made it look again.
+4. **"Busy for 9 s" counted the time behind our own streams,** in which it had made no try.
+5. **A packet train measured 670 kbit/s** on an unstated line of 128, so three uploads were accepted where one fits. An untested estimate counted half, and only for transfers. It now counts an eighth, for both lanes.
+
+| 100 new streams of 3 kB, seeds 1 to 16 | runs that fail | messages that fail | that take over 35 s | accepted |
+| --- | --- | --- | --- | --- |
+| before | 6 | 23 | 92 | 761 |
+| 3, and a timeout waits while earlier datagrams arrive at the same lease (**not kept**: answers from such a line are too far apart) | 1 | 1 | 89 | 848 |
+| 3, and a first draft of 1 | 2 | 4 | 107 | 899 |
+| 3, and 2 by the age of unsent fragments | 3 | 3 | 3 | 652 |
+| both drafts, and 3 | 0 | 0 | 6 | 812 |
+| that, but by the age of whatever has yet to arrive | 0 | 0 | 0 | 747 |
+
+On seeds 17 to 32, which were new, 12 of those messages failed before, and none with the last row's code. Of twenty streams with three messages of 40 kB each, 3 failed before and none after, but the slowest still took 44 s.
+
+**Failed:** rule 2 without the need for a gateway's report refused honest messages beside floods and silent peers, in seven tests. Counting a stream's own messages refused a lone transfer on a fast line.
+"Busy" was also excused by any acknowledgement from the peer, and `FullGatewaysTest` then had 399 timeouts where under 227 are due.
+
+**What is left** is the first allowance itself. 256 KiB are 22 s of such a line, the receiver may close the tunnels that hold them, and after "busy" the leases' windows stay shut for 5 to 10 s while the line is idle.
+
+### The surge
+
+In `Surge(1_000)`, counting each destination's bytes and builds showed two separate causes.
+
+| seeds 0 to 3 | p99 of ordinary messages, s | not delivered by the end |
+| --- | --- | --- |
+| as it is | 44; endless; endless; 54 | 12; 356; 33; 0 |
+| a crowd that sends nothing | 39; 31; 30; 22 | none |
+| trials begin at random, after 25 to 50 s (**lost**) | all endless | 246; 612; 40; 42 |
+| a trial does not catch up as a conversation (not kept) | 41; endless; 33; 54 | 2; 301; 0; 0 |
+
+- **The wait comes from builds,** so no change to admission can pass `SurgeTest.norOnLinesOfHalfTheRate`. Seventy newcomers started 1,955 builds in 20 s, of which 1,618 were refused. Builds are signals, which may take half of every line, and ordinary messages fell to half.
+- **The failures come from trials.** All seventy begin one after 25 s, and 20 s later those take half of the conversations' lane. Stopping that helps little, and a lone sender among lasting queues would then never get a long message through.
+
+Next: fewer tries at a build for a destination that has never had a tunnel, while relays refuse for bandwidth. And one trial at a time for a router, if its destinations may share that.
+
+Both designs are commit d8c868726, with the drivers of all of this day's figures.
+
+### One pause for a busy peer
+
+Commit fcfe74d8d, on the branch `one-pause-for-a-peer`, moves `SessionInitPacer`'s backoff into `RetryQueue`: all new streams to a peer share one pause, and any one's success ends it. For a lone stream nothing changes.
+It spends none of the budget, or one lying gateway could slow the peer's open streams. The 61 tests of busy peers and floods pass. It lacks `scenarios/crowd.json` and the lab's tests.
