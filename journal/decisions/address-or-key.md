@@ -42,4 +42,19 @@ A router that has lost its disk learns its former holders from their keepalives 
 
 - Among under about twenty relays, an unlisted router's record has two to six replicas, where it had four to eight. They are its possible gateways too, so they could already cut it off. Readers ask them first.
 - Holders are again up to two thirds of a small network, as at 4498513b, and [each sees a restart](../bugs/few-see-every-restart.md).
+- With 64 subnets or more, cards are passed over until their links lapse: for a minute, or ten for the four that measure the line. Just above that size, twenty cards are a third of the table, so a new router's lookup of a dead address may end as a timeout.
 - A card that does not answer `FORGET` is passed over for minutes. If it knows the address it can see that, as it could see the start.
+
+## What a join costs
+
+Eight unlisted servers start one after another in a calm network, in virtual time, and each is restarted after 45 s. One run of each, at bb31d4ed's parent and then at bb31d4ed. Packets are those to and from the server in those 45 s.
+
+| floodfills, plain relays, cards | first start, median s | restart, median s | packets | of those, with cards |
+| --- | --- | --- | --- | --- |
+| 9, 0, 9 | 3.6; 3.5 | 3.4; 3.5 | 394; 405 | all |
+| 14, 0, 3 | 3.5; 3.5 | 3.5; 3.4 | 457; 505 | 130; 98 |
+| 14, 0, 14 | 3.5; 3.5 | 3.6; 3.5 | 484; 495 | all |
+| 12, 24, 12 | 1.1; 1.0 | 1.2; 1.3 | 693; 722 | 241; 137 |
+| 70, 30, 20 | 3.5; 3.5 | 3.5; 3.6 | 671; 689 | 367; 354 |
+
+So a small network pays 2 to 11% more packets, for its further holders, the first pings of guards, and `FORGET`. A table of 64 subnets gets none of those, and the last row's difference is presumably that of the draws. CPU was not measured.
