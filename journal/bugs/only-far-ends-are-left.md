@@ -24,3 +24,6 @@ It tries none at which a tunnel has ended in the last ten minutes. In the trace 
 4. Outages of a line are far more common than the death of two thirds of the relays, and one sight is enough.
 
 The first idea above does not help the seed. Inbound tunnels linger for 100 s after the roles have moved, so they are lost with the guards, and not closed in good order.
+
+**A second model agrees with steps 1 to 3.** But it calls the result a choice: the rule against matching by time is wider than the words of promise 2, and is here put above promise 4. So it stays open.
+The router's reason for not being ready now says that it avoids such relays, and for how long (`PageTest`).

@@ -46,3 +46,5 @@ The cost: of two hostile guards, one can go down to excuse the other's failures 
 4. So the desk waits until that sight is old, or lets one relay see both.
 
 With one low relay left, step 2 rests on the need for two proxies, which is a choice. So does the third guard of the second cause: without it, two hostile guards could keep a source to themselves for its whole visit. Neither was changed.
+
+A second model agrees for no low relay left. It stays open for the two choices.

@@ -27,6 +27,10 @@ public final class ErrorHints {
     /** Longer than the gap between the keepalives of the quietest link. */
     private static final long CUT_OFF_AFTER_MILLIS = 20_000;
 
+    private static final String AVOIDS_FAR_ENDS =
+            " If the connection works, most relays may have stopped. For up to ten minutes the router does not try those that"
+                    + " could match its IP address with its destinations.";
+
     private ErrorHints() {}
 
     public static List<String> on(RouterStatus status) {
@@ -109,7 +113,8 @@ public final class ErrorHints {
     public static String whyNotReady(RouterStatus status) {
         if (isCutOff(status) && status.awaited() != Awaited.BRIDGE) {
             return "No other router has been heard for %d s. Check this machine's connection, and that UDP is not blocked. The router keeps trying."
-                    .formatted(status.silentMillis() / 1000);
+                            .formatted(status.silentMillis() / 1000)
+                    + (status.listed() ? "" : AVOIDS_FAR_ENDS);
         }
         Awaited awaited = status.awaited();
         if (status.links() == 0 && awaited != Awaited.ROUTE && awaited != Awaited.BRIDGE) awaited = Awaited.PEERS;

@@ -59,6 +59,14 @@ class PageTest {
     }
 
     @Test
+    void anUnlistedRouterThatHearsNobodySaysWhomItDoesNotTry() {
+        var size = new NetworkSize(1, 1);
+
+        assertThat(after(joining(size, MINUTE, false), Map.of())).contains("For up to ten minutes");
+        assertThat(after(joining(size, MINUTE, true), Map.of())).doesNotContain("For up to ten minutes");
+    }
+
+    @Test
     void refusalsAreExplainedByTheirCommonestReason() {
         assertThat(after(
                         HEALTHY,
@@ -142,9 +150,13 @@ class PageTest {
     }
 
     private static RouterStatus joining(NetworkSize size, long silentMillis) {
+        return joining(size, silentMillis, true);
+    }
+
+    private static RouterStatus joining(NetworkSize size, long silentMillis, boolean listed) {
         return new RouterStatus(
                 size.isTooSmall() ? Awaited.RELAYS : Awaited.RELAY_LISTS,
-                true,
+                listed,
                 Reachability.REACHABLE,
                 false,
                 true,
