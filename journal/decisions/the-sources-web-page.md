@@ -90,9 +90,10 @@ The page holds the whole file, and so pins its keepers. Its own hash can therefo
 4. The page does not show what a picture's metadata said, or search text files for those names. That needs an EXIF reader that TeaVM can compile.
 5. No hash has been published, since there is no release or public network. A newsroom's tips page does not link to a web page.
 6. A reply's file is held in memory until it is whole, and then saved.
-7. **5,000 tabs behind nginx on two cores has not been reached.** In one run of `BridgeLoad` without TLS, on a busy machine, 4,487 of 5,000 were connected, and 69,575 of 73,478 packets came back. The bridge took 82% of a core, nginx 60%, and the clients 87% of a third.
+7. **Two cores hold 4,900 tabs behind nginx.** In a first run of `BridgeLoad` without TLS, on a busy machine, 4,487 of 5,000 were connected, and 69,575 of 73,478 packets came back. The bridge took 82% of a core, nginx 60%, and the clients 87% of a third.
    None was told that the bridge was full, and nginx answered some with its 404. The cause is not known: a process could open 20,000 files, which 4,900 users nearly use up, and loopback may have run out of ports. With TLS, one core of the JVM's clients could not make the handshakes, so that run says nothing.
-   Next, give the clients more cores and several source addresses. Real relays' limits for one subnet will bind first anyway.
+   On a quiet machine, with six cores for the clients and two nginx workers, 4,900 were connected and nothing was lost: [the guide](../../docs/guides/run-a-bridge.md#limits) has the figures. nginx made up an address for each client from its port, since one address may have only 78.
+   Exactly 5,000 need more open files than that machine allows, and TLS is still unmeasured. Real relays' limits for one subnet will bind first anyway.
 8. If a tab's router does fail, the page says so, but does not start another. A reload loses the draft, and costs the wait.
-9. From right to left, a file's size stands apart from its unit, and a file's name may break across lines.
+9. From right to left, a file's name may break across lines.
 10. TeaVM's and Firefox's bugs have not been reported to their makers.
