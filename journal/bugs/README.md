@@ -8,7 +8,6 @@ Written by `scripts/journal-index`.
 - [A busy mailbox with hosts takes minutes to open after a start](busy-mailbox-opens-slowly.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [A damaged JPEG 2000 picture keeps the cleaner busy](damaged-jpeg-2000-hangs-the-cleaner.md)
-- [An unlisted router with an empty disk stays away if its cards and the lowest third have died](empty-disk-and-dead-holders.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [A reader's first mail can wait 10 s for a silent host](first-mail-waits-for-a-silent-host.md)
@@ -275,6 +274,7 @@ Written by `scripts/journal-index`.
 - [A card of one visit can see the call of the next](earlier-visit-dates-a-call.md)
 - [A desk restored from a backup made before its first check was not warned of lost mail](early-backup-hides-loss.md)
 - [A network time in 1970 put a floodfill into an endless loop](early-time-loop.md)
+- [An unlisted router with an empty disk stayed away if its cards and the lowest third had died](empty-disk-and-dead-holders.md)
 - [A host with an empty disk confirmed a tip together with a removed host](empty-disk-confirms-with-removed-host.md)
 - [Hosts that have all lost their disks say that they have caught up](empty-hosts-say-caught-up.md)
 - [An empty list in the configuration file kept the router from starting](empty-list-stops-the-router.md)

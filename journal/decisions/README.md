@@ -2,12 +2,14 @@
 
 Written by `scripts/journal-index`.
 
+- [A cheaper start, and huge pages for code](a-cheaper-start.md)
 - [A hundred thousand streams to one address](a-hundred-thousand-streams.md)
 - [A page of many files](a-page-of-many-files.md)
 - [A phrase that a phone can stretch](a-phrase-that-a-phone-can-stretch.md)
 - [Where a source's start goes](a-sources-start.md)
 - [A transfer's first seconds](a-transfers-first-seconds.md)
 - [An ack is written only when it is certain what it means](acks-only-when-certain.md)
+- [A floodfill has a router's address or its key, and not both](address-or-key.md)
 - [Matching an answer to its question](answers-through-drops.md)
 - [Finding a destination from a hash](apps-aliases.md)
 - [Byte streams: credit, and when to say "connected"](apps-byte-streams.md)
