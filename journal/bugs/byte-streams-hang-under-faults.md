@@ -32,4 +32,7 @@ Idle connections also asked for room for a full frame, and were given turns that
 Eight was not kept. It would reset a browser's connections on a line of 128 kbit/s, where all of them now finish.
 
 **What the script still counts.** It calls a reader hung after 200 s without a byte, even while that connection's own upload of 2 MB is moving. To pass, a router would have to reset every connection that gets under 10 kB/s, and so every second download on a narrow line.
-R52 speaks of a dead writer, and the script finds none.
+A second reader agreed that this is no hang. In its place, a direction that has bytes pending must move within 200 s, and every connection must have ended by the script's last wait.
+
+**On real processes,** once, at 55cc50383, with readers that never give up: of 2,280 connections none stood still for 200 s, and the longest standstill was 148 s. The script's own rule would have counted 44. No other rule broke.
+But 21 had not ended, which is [a bug of its own](long-connections-crawl-in-overload.md). And 340 were refused as they connected, for lack of room, where the traced run had under 100.
