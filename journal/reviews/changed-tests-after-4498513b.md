@@ -102,6 +102,11 @@ Read by a third model that wrote none of the changes. Of the range before `fe39c
 | `RandomStoriesTest`, `verify/models/mail/search`, `browse_leaks.py`, `journey.js` | More cases | Stricter. The old cases draw as before |
 | `MailSearchTest.main` | The shared runner | As strict: the same seeds and exit status |
 | `bench` | Routers start by the launcher, with the cache that users have | Other conditions, and nearer to a user's. **Its storms before and after `03e2a0e4` do not compare the product alone** |
+| `RenewalTest` | Half of the replicas need no longer be under 10 s old | **Looser, by design.** The 18 s for all stays, and a new test repeats a lost round before 21 s. On real processes, cuts of 6 to 14 s failed no message before or after |
+| `HostileDiallerTest` | A frame in a deferrable packet is delivered as the turn ends, where it was dropped | Rightly changed, with the protocol. It still may not arrive before then |
+| `DeferrableTest`, `ShortRenewalsTest`, `ThriftyPoolsTest`, the vectors | They state the new policies | Rightly changed. None is a promise or a fault test. The pools' test no longer counts 60 messages received |
+| `LinkageCheck`, and three expected failures | It also judges links, and every record as it is given | Stricter. The old case keeps its excuse. A link is excused for a minute after its own router's restart too, which is [the open bug](../bugs/floodfill-links-address-and-record.md) |
+| `PlantedFaultsTest` | A planted fault's method has a new name | As strict |
 | the tests of mail, newsrooms, SOCKS and upgrades, and the fuzz targets | New signatures and places | As strict. `TypingTest`'s case of a host's key has moved to `MigrationTest` |
 
 Two changes were proposed to judges.

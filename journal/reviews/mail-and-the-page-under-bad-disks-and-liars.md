@@ -33,7 +33,7 @@ Hosts, owners and senders suffered 227 faults: 53 kills, 28 clocks that were wro
 
 **The chat**, encrypted and by `--json`, at `1adcd1c5`: three people typed 2,775 texts in eight minutes. Their disks filled or gave errors, their chats were killed inside writes, their clocks were wrong by up to 400 days, and hosts failed.
 Every history was whole, in order and without repeats. But one reader was given 13 newer messages before older ones, and its events did not say so, as the guide promises. `75d2b05a` added `written_before`.
-`drops chat --seed 280110` at `fe39cb7e` lost nothing, and [broke R90 by under a second](../bugs/seen-once.md).
+`drops chat --seed 280110` at `fe39cb7e` lost nothing, and broke R90 by under a second: the first of 166 messages came after 8 s. That fits [a wait for the third host](../bugs/first-mail-waits-for-a-silent-host.md), which was not traced here.
 
 Not tried: lying mail hosts, expiry, power cuts, and links with delay, but in that one plan.
 
