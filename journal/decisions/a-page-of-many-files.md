@@ -41,4 +41,6 @@ Chromium has two limits of six. Its socket pools are for each proxy, which the n
 | four names | 5.7; 5.4; 5.9 | 3.3; 3.0; 3.8 |
 | eight names | 6.1; 5.1; 7.7 | 3.1; 2.9; 3.5 |
 
+A second network, with `--seed 2 --line server` and a round trip of 0.39 to 0.48 s, gained less: 5.4, 5.6 and 7.3 s became 4.4, 4.5 and 5.9, and the first paint went from 1.6, 1.4 and 1.8 s to 2.3, 3.0 and 2.1. **The goal is missed.**
+
 What is left is the bytes. In virtual time, with a round trip of 0.64 s, 24 connections take 3.4 to 4.1 s: the site may have only 256 KiB on their way until it has measured the path.
