@@ -14,3 +14,6 @@ Nothing that was accepted for a live address fails, so the five promises hold. T
 **A second reader** agrees that no promise is broken, and that the best design would fail one such burst in 90. But this one tries 120 to 300 addresses of a possible 935, and so misses all twelve in 28 to 61% of them. So it stays open as a shortfall, and the judge is unchanged.
 
 **To try.** Look an address up once before its message is accepted, and let denials wait while others do. Within the 30 s that a new stream waits, that could try 510.
+
+**It has probably widened to unstated lines of 500 kbit/s,** since [an untested estimate counts an eighth](../decisions/one-admission.md#bursts-to-and-from-128-kbits) for conversations too. At 55cc50383, 4 of the new seeds 30,001 to 30,120 failed, all in this way, and none failed an accepted message.
+Seed 30115 is on such a line, and passes if `SendScheduler.knownPerSecond` applies that margin only to transfers. But the margin is what should keep a hundred new streams from timing out on an overestimated line. Streams that only wait for a lookup could be left out of it.
