@@ -2,6 +2,8 @@
 
 2027-01-10. Simulated with stand-in cryptography, one run for each figure. It continues ["Fewer tunnels"](doing-less-on-full-cores.md#fewer-tunnels).
 
+Design B was [later replaced](fewer-wake-ups.md#tunnels), since its single outbound tunnel made the longest waits of a storm.
+
 ## The problem
 
 The aim is 8 to 16 tunnels a router, with the p99 of `everyday`, `storm`, `outage` and `real-lines` within 10% of 4498513b. A router of `everyday` has 3.75 addresses that all write, and had 30.
