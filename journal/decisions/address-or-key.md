@@ -45,6 +45,18 @@ A router that has lost its disk learns its former holders from their keepalives 
 - With 64 subnets or more, cards are passed over until their links lapse: for a minute, or ten for the four that measure the line. Just above that size, twenty cards are a third of the table, so a new router's lookup of a dead address may end as a timeout.
 - A card that does not answer `FORGET` is passed over for minutes. If it knows the address it can see that, as it could see the start.
 
+## Asking far ends first slowed restarts under overload
+
+`OverloadedRestartTest`, whose routers are all listed, missed in one draw at bb31d4ed. Readers asked the two or three far ends first, which were overloaded, though those below had these records too. They now do so only while no queues are reported.
+
+| the test's sixty draws | mean look-up, s | mean restart, s | slowest, s |
+| --- | --- | --- | --- |
+| before bb31d4ed | 5.6 | 24.7 | 35.4 |
+| at bb31d4ed | 7.1 | 26.6 | 51.8 |
+| now | 5.2 | 24.3 | 43.2 |
+
+So among queues, a reader may again ask one that lacks an unlisted router's record. Restarts of unlisted routers under overload were not compared.
+
 ## What a join costs
 
 Eight unlisted servers start one after another in a calm network, in virtual time, and each is restarted after 45 s. One run of each, at bb31d4ed's parent and then at bb31d4ed. Packets are those to and from the server in those 45 s.

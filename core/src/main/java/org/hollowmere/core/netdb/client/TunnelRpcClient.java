@@ -210,9 +210,14 @@ public final class TunnelRpcClient {
         return tunnel.window(Lane.LOOKUPS).hasRoom();
     }
 
-    /** Whether it lately timed out, is a card, or is not given the records of unlisted routers. */
+    /**
+     * Whether it lately timed out, is a card, or is not given the records of unlisted routers. Among queues the last is
+     * asked like any other, since the few far ends could not answer for all.
+     */
     boolean isLastResort(RouterInfo floodfill) {
-        return silent.has(floodfill.id().revealPrefix()) || isCard(floodfill) || mayBeHolder(floodfill);
+        return silent.has(floodfill.id().revealPrefix())
+                || isCard(floodfill)
+                || (mayBeHolder(floodfill) && !isCrowded());
     }
 
     boolean mayBeHolder(RouterInfo floodfill) {
