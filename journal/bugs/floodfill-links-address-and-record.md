@@ -61,3 +61,7 @@ Step 3 is the weak one. If floodfills kept nothing of a record beyond 27 s, a ro
 
 **Read again.** A second model found the judge stricter than before, and the argument above no proof, for its step 3. On real processes it read the records of 8 floodfills among 14 relays every 0.1 s, through the first start of a `--client`.
 Before the change two cards had its link beside its record for the whole 15 s, and afterwards none did. That was one run of each. A testnet has no unlisted server, so that was not tried.
+
+**`FORGET` erases links and backups, and not all of the heap.** The same reader found the four bytes of a site's address in the live heap of one card, beside its key, a minute after a restart with an empty disk. That may be chance, and was not traced.
+By reading, these keep an endpoint after `FORGET`, and `relay_records` lists none of them: `Delays` for a neighbour that was 350 ms late, `LinkTable.lastSilent` for the last that fell silent, and `answered` in `BackupStore` and `PeerListMirror` for one that fetched a backup.
+An `ExpiringMap` frees an entry only when it is next used, so those can last. Rate limits keep the subnet. The next step is to key them by a salted hash, or clear them at `FORGET`, and to search a heap for the address in a test.

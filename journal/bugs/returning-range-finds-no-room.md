@@ -13,3 +13,6 @@ A destination gives a spare back only when its own builds are refused, and those
 **To try.** A relay that is full could send its tunnels a notice, on which an owner closes an unpublished spare. [Published leases must stay](../decisions/tunnel-rent.md).
 
 No test is marked as expected to fail, since any change to the router can move this one seed off the bug.
+
+**Since [the rule for addresses and keys](../decisions/address-or-key.md) that scenario passes,** but only because its draws have moved. Nothing of the cause was changed, so it stays open, with no plan that shows it.
+Another cure to try needs no notice, which would let whoever fills a guard see whose tunnels close. A relay could count the tunnels that it has lately lost to dead neighbours as still there, when it says whether it has room for spares.
