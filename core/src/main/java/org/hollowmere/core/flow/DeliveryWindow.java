@@ -69,6 +69,10 @@ public final class DeliveryWindow {
         this.onRoom = onRoom;
     }
 
+    public boolean isIdle() {
+        return inFlight == 0;
+    }
+
     public boolean hasRoom() {
         awaited |= inFlight >= size;
         return inFlight < size;

@@ -1,5 +1,7 @@
 package org.hollowmere.core.stream.schedule;
 
+import org.hollowmere.core.flow.TokenBucket;
+import org.hollowmere.core.flow.X;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,6 +40,7 @@ public final class PeerFlow {
     private static final class Gateway {
         final CongestionWindow window;
         long usedAt;
+        @Nullable TokenBucket pace;
         long goneUntil = Long.MIN_VALUE;
 
         /** The one tunnel whose endpoint has said so. Null once another has too. */
@@ -68,12 +71,63 @@ public final class PeerFlow {
         this.timers = timers;
         this.roundTrips = roundTrips;
         this.onSendable = onSendable;
+        this.paceTimer = timers.timer(this::onRoom);
         this.retries = new RetryQueue(timers);
         this.window = new DeliveryWindow(timers, this::onRoom);
     }
 
     public ReadyQueue queue(Lane lane) {
         return queues.computeIfAbsent(lane, _ -> new ReadyQueue(timers, roundTrips, lane));
+    }
+
+    private long jumpLeft;
+    private long jumpUntil = Long.MIN_VALUE;
+    private long mayJumpAt = Long.MIN_VALUE;
+    private final org.hollowmere.core.time.Timer paceTimer;
+
+    public void startJump() {
+        if (X.PACE == 0 || timers.now() < mayJumpAt || !window.isIdle()) return;
+        jumpLeft = 1_220_000;
+        jumpUntil = timers.now() + 1500;
+    }
+
+    public boolean isJumping() {
+        return timers.now() < jumpUntil;
+    }
+
+    public boolean isInFirstFlight() {
+        return isJumping() && jumpLeft > 0;
+    }
+
+    public void endJump() {
+        jumpUntil = Long.MIN_VALUE;
+        mayJumpAt = timers.now() + 10_000;
+    }
+
+    public boolean mayJumpTo(Lease lease) {
+        if (!isJumping() || jumpLeft <= 0) return false;
+        Gateway gateway = gateways.get(lease.id());
+        if (gateway == null || gateway.pace == null || lease.wide() || gateway.pace.has()) return true;
+        paceTimer.noLaterThan(timers.now() + 5);
+        return false;
+    }
+
+    private final Map<Tunnel.Outbound, TokenBucket> paces = new java.util.HashMap<>();
+
+    public boolean isPaced(Tunnel.Outbound tunnel) {
+        TokenBucket pace = paces.get(tunnel);
+        if (!isJumping() || jumpLeft <= 0 || pace == null || pace.has()) return false;
+        paceTimer.noLaterThan(timers.now() + 5);
+        return true;
+    }
+
+    public void onSent(Tunnel.Outbound tunnel, Lease lease, int bytes) {
+        if (!isJumping()) return;
+        if (!tunnel.toString().startsWith("W")) paces.computeIfAbsent(tunnel, _ -> new TokenBucket(timers, X.TPACE, X.BURST)).spend(1);
+        jumpLeft -= bytes;
+        Gateway gateway = gateways.get(lease.id());
+        if (gateway.pace == null) gateway.pace = new TokenBucket(timers, X.PACE, X.BURST);
+        if (gateway.pace.tokens() > -64) gateway.pace.spend(1);
     }
 
     public boolean hasRoomAt(Lease lease) {

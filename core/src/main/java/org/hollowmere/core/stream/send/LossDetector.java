@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream.send;
 
+import org.hollowmere.core.flow.X;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -197,6 +198,7 @@ final class LossDetector {
             if (datagram.counter == ack.latest() && ack.delayMillis() < Ack.MAX_DELAY) measure(datagram, ack);
             answered |= datagram.awaited || datagram.isNeeded();
             if (!datagram.slices.isEmpty() && datagram.at >= peerFullAt) peerFullAt = Long.MIN_VALUE;
+            if (X.TRACE && datagram.slices.size() > 0 && datagram.slices.getFirst().fragmentsInMessage() > 50) X.t(now, "ack " + datagram.route.tunnel + ">" + (datagram.route.lease.id() & 255) + (datagram.route.lease.wide() ? "W" : ""));
             datagram.route.onArrived(datagram.counter, now);
             datagram.slices.forEach(sendBuffer::onArrived);
             if (datagram == patientReply) patientReply = null;
@@ -256,6 +258,15 @@ final class LossDetector {
         return awaited < before;
     }
 
+    void overtakeNarrow() {
+        for (Sent datagram : sent) {
+            Route route = datagram.route;
+            if (datagram.awaited && !route.lease.wide()) route.keep = route.arrivals.perSecond(env.now(), Math.max(1, env.now() - route.arrivingSince)) * roundTrip.millis() / 1000 * (X.a == 0 ? 0.7 : X.a / 100.0);
+        }
+        for (Sent datagram : sent.reversed())
+            if (datagram.awaited && !datagram.route.lease.wide() && datagram.route.inFlight > datagram.route.keep) lose(datagram);
+    }
+
     /** Like {@link #giveUpOn}, but skips routes that are still delivering, as a retired tunnel does for a while. */
     boolean giveUpOnUnlessMoving(Predicate<Route> suspected) {
         long lately = env.now() - roundTrip.millis() / 4;
@@ -268,6 +279,7 @@ final class LossDetector {
         assert last.awaited;
         CongestionWindow atPeer = peer.get().windowAt(last.route.lease);
         last.flights = List.of(last.route.tunnel.window(lane).onSent(bytes), atPeer.onSent(bytes));
+        peer.get().onSent(last.route.tunnel, last.route.lease, bytes);
         last.toPeer = peer.get().window.onSent(bytes);
         // The other streams have measured the gateway's queue, which this one may not have met yet.
         if (atPeer.isReduced()) last.route.roundTrip = Math.max(last.route.roundTrip, (int) atPeer.roundTripMillis());
@@ -308,6 +320,7 @@ final class LossDetector {
         }
         // A few datagrams were more likely dropped, as session inits are at a full peer.
         if (datagram.toPeer != null && awaited > HedgingPolicy.FEW_DATAGRAMS) datagram.toPeer.onTimeout();
+        peer.get().endJump();
         routes.onSilent(datagram.route);
         peer.get().retries.spend((datagram.route.inFlight - 1) / DATAGRAMS_PER_RETRY);
         giveUpOn(datagram.route::equals);

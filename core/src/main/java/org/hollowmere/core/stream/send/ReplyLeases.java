@@ -55,11 +55,12 @@ public final class ReplyLeases {
     }
 
     /** The peer is sending a transfer, so it is offered the tunnels for those. It keeps them while they last. */
-    void onTransfer() {
+    boolean onTransfer() {
         List<Tunnel.Inbound> current = env.tunnels().forTransfers();
-        if (forTransfers.containsAll(current)) return;
+        if (forTransfers.containsAll(current)) return false;
         forTransfers = current;
         stale = true;
+        return true;
     }
 
     boolean hasInnerHop(Contact gateway) {

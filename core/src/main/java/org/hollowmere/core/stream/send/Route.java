@@ -17,6 +17,9 @@ final class Route {
     int inFlight;
     int handshakeAttempt = -1;
     int roundTrip;
+    final org.hollowmere.core.flow.RateMeter arrivals = new org.hollowmere.core.flow.RateMeter(200);
+    long arrivingSince;
+    double keep;
     int highestArrived = -1;
     long lastUsed;
     long busyAt = Long.MIN_VALUE;
@@ -91,6 +94,8 @@ final class Route {
     void onArrived(int counter, long now) {
         strikes = 0;
         highestArrived = Math.max(highestArrived, counter);
+        if (lastArrival < now - 500) arrivingSince = now - 60;
+        arrivals.add(1, now);
         lastArrival = now;
     }
 }

@@ -375,6 +375,8 @@ final class RouteSelector {
     /** What is on its way to a peer's dead leases must not keep back what would find its restart. */
     private boolean hasRoomAt(Lease lease, Need need) {
         if (!need.hasWindow()) return true;
+        if (lane.get() == Lane.TRANSFERS && peer.get().mayJumpTo(lease)) return true;
+        if (lane.get() == Lane.TRANSFERS && peer.get().isInFirstFlight()) return false;
         boolean findsRestart = need == Need.PROBE || lane.get() == Lane.RESTARTS;
         return peer.get().hasRoomAt(lease) && (findsRestart || peer.get().window.hasRoom());
     }
@@ -382,6 +384,7 @@ final class RouteSelector {
     private boolean hasRoom(Tunnel.Outbound tunnel, Need need) {
         return need == Need.NOTHING
                 || (tunnel.hasRoom()
+                        && (need != Need.WINDOW_AND_ROOM || lane.get() != Lane.TRANSFERS || !peer.get().isPaced(tunnel))
                         && (!need.hasWindow() || tunnel.window(lane.get()).hasRoom()));
     }
 

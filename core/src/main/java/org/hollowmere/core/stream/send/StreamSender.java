@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream.send;
 
+import org.hollowmere.core.flow.X;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -325,9 +326,11 @@ public final class StreamSender implements Sender {
             if (routes.onPushed(cloves.leases()) && heardFromPeer)
                 writer.repeatHandshakeIf(lossDetector.giveUpOnUnlessMoving(route -> !routes.isOpen(route)));
             // What is queued at a narrow gateway would hold up the receipts for all that overtakes it.
-            if (routes.keepsToWideLeases()) lossDetector.giveUpOn(route -> !route.lease.wide());
+            if (X.TRACE && routes.keepsToWideLeases()) X.t(env.now(), "wide");
+            if (routes.keepsToWideLeases() && X.WIDE == 2) lossDetector.giveUpOn(route -> !route.lease.wide());
         }
 
+        if (routes.keepsToWideLeases() && X.WIDE == 1) lossDetector.overtakeNarrow();
         if (!cloves.known().isEmpty()) replyLeases.onKnownToPeer(cloves.known());
         if (!heardFromPeer && !responder) flow().onOpened();
         heardFromPeer = true;
@@ -338,7 +341,7 @@ public final class StreamSender implements Sender {
     }
 
     public void onTransferFromPeer() {
-        replyLeases.onTransfer();
+        if (replyLeases.onTransfer()) oweReceipt();
     }
 
     public void onInitPaid() {
@@ -415,6 +418,9 @@ public final class StreamSender implements Sender {
      * lost.
      */
     private void onQueueAtGateway(Route route, boolean busy, long waitMillis) {
+        if (X.TRACE) X.t(env.now(), "nack " + (route.lease.id() & 255) + " busy=" + busy + " " + waitMillis);
+        if (!busy && waitMillis <= 350 && route.inFlight > 0 && flow().isJumping()) return;
+        if (route.inFlight > 0) flow().endJump();
         route.onQueueAtGateway(waitMillis, env.now());
         if (busy) route.busyAt = env.now();
         if (route.inFlight == 0) return;
@@ -484,6 +490,7 @@ public final class StreamSender implements Sender {
         boolean timedOut = lossDetector.expire();
         writer.repeatHandshakeIf(lossDetector.awaited() < before);
         if (timedOut) {
+            if (X.TRACE) X.t(env.now(), "timeout");
             env.load().onFailure();
             initPacer.onSilence();
             // A destination that is flooded with session inits drops some silently.
@@ -538,6 +545,7 @@ public final class StreamSender implements Sender {
             return Progress.IDLE;
         }
         lane = windowLane();
+        if (lane == Lane.TRANSFERS && !env.load().wasCongested() && !env.load().doQueuesPersist()) flow().startJump();
         Route route = routes.choose(Need.WINDOW_AND_ROOM, null);
         heldByPeer = route == null && routes.obstacle() != RouteSelector.Obstacle.ROOM;
         fragmentsStranded = route == null && routes.obstacle() == RouteSelector.Obstacle.NO_LEASE;
@@ -775,6 +783,7 @@ public final class StreamSender implements Sender {
     private void transmit(Route route, @Nullable Ack ack, @Nullable Ask ask, List<Slice> slices) {
         if (!slices.isEmpty() || (asksFirst && end == null)) routes.onFragmentsSent(route);
         int bytes = 0;
+        if (X.TRACE && !slices.isEmpty() && lane == Lane.TRANSFERS) X.t(env.now(), "send " + route.tunnel + ">" + (route.lease.id() & 255) + (route.lease.wide() ? "W" : ""));
         // Leases triple the size of a receipt. A peer that opened the stream can look them up, at no cost to our line.
         boolean withLeases = end == null && !(responder && slices.isEmpty() && scheduler.areAcksQueuing());
         for (DatagramWriter.Datagram datagram : writer.write(route, ack, ask, withLeases, slices, end)) {

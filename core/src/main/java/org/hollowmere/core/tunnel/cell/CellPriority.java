@@ -44,6 +44,10 @@ public final class CellPriority {
                 () -> bestEffortQueueMillis.getAsLong() > MAX_OWN_WAIT_MILLIS ? Integer.MAX_VALUE : SPARSE_CELLS);
     }
 
+    public Link.Priority next(int waiting, int expedited, boolean isShort) {
+        return next(org.hollowmere.core.flow.X.OVERTAKE > 0 && isShort ? expedited : waiting);
+    }
+
     /** For a cell that has {@code waiting} others of its tunnel before it. */
     public Link.Priority next(int waiting) {
         return reservation.take() || waiting < sparseCells.getAsInt()

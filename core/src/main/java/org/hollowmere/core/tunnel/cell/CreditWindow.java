@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.cell;
 
+import org.hollowmere.core.flow.X;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.link.Link;
@@ -62,6 +63,8 @@ public final class CreditWindow {
     /** Only a wide tunnel has it. */
     private final @Nullable RateMeter departures;
 
+    private final RateMeter recent = new RateMeter(100);
+    private boolean shrunk;
     private final long openingUntil;
     private long returned;
     private int window;
@@ -107,21 +110,23 @@ public final class CreditWindow {
                     (long) (WIDE_GROWTH * departures.recentTotal(timers.now())),
                     Math.min(leastWideWindow(), maxWindow()),
                     maxWindow());
-        } else if (departed == received) {
-            window = Math.min(maxWindow(), window + 2);
+        } else {
+            recent.add(1, timers.now());
+            if (departed == 1) window = Math.max(window, X.REST);
+            else if (departed == received) window = Math.min(maxWindow(), window + 2);
+            if (window == maxWindow()) shrunk = false;
         }
         adjust();
     }
 
     /** The sender of a wide tunnel gives back credit that it has not needed, and with it the memory. */
     public void onReturned(WireReader in) throws Malformed {
-        if (departures == null) return;
         long cells = Math.clamp(in.u32() - returned, 0, highestLimit - received);
         returned += cells;
         received += cells;
         departed += cells;
         departedBefore += cells;
-        window = rateClass.burst;
+        if (departures != null) window = rateClass.burst;
         adjust();
     }
 
@@ -143,16 +148,23 @@ public final class CreditWindow {
         if (departures == null && departed < received && queuedMillis >= STANDING_MILLIS) {
             window = Math.clamp(
                     (departed - departedBefore) * STANDING_MILLIS / queuedMillis * 3 / 2 + 2, MIN_WINDOW, maxWindow());
+            shrunk = window < maxWindow();
             startPeriod();
         }
         // The memory for one cell is kept for grantOne.
-        int covered = Math.clamp(memory.cellsAffordable() - 1L, 0, window);
+        int covered = Math.clamp(memory.cellsAffordable() - 1L, 0, size());
         long due = departed + covered;
         boolean runningOut =
                 due > limit && limit - received < Math.max((covered + 1) / 2, covered - MAX_CELLS_PER_CREDIT);
-        boolean hasExcessCredit = departures == null && limit > received && limit - due > covered;
+        boolean hasExcessCredit = shrunk && limit > received && limit - due > covered;
         if ((runningOut && (due - limit >= covered / 8 || departed == received)) || hasExcessCredit) grant(due);
         secureMemory();
+    }
+
+    public int size() {
+        if (departures != null || shrunk) return window;
+        double held = recent.perSecond(timers.now()) * (link.roundTripMillis() + CoDel.TARGET_MILLIS) / 1000;
+        return Math.clamp((long) (X.FAST * held), window, rateClass.mostCells());
     }
 
     private int leastWideWindow() {

@@ -37,6 +37,11 @@ public enum RateClass {
         this.window = window;
     }
 
+    /** The most cells that a hop ever has to hold. */
+    public int mostCells() {
+        return Math.max(window, 512);
+    }
+
     public double kbit() {
         return cellsPerSecond * KBIT_PER_CELL;
     }

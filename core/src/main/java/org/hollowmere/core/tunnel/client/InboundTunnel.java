@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import org.hollowmere.core.flow.X;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.tunnel.cell.BuildReply;
@@ -50,7 +51,7 @@ final class InboundTunnel extends OwnedTunnel implements Tunnel.Inbound {
         pool.onCell(this);
         int payloadLength = length - HopCipher.INWARD_OVERHEAD;
         var in = new WireReader(buffer, at + HopCipher.INWARD_PAYLOAD_AT, payloadLength);
-        if (Bytes.u16(buffer, at + HopCipher.INWARD_PAYLOAD_AT) == 0) health.onEcho();
+        if (Bytes.u16(buffer, at + HopCipher.INWARD_PAYLOAD_AT) == 0 || !health.isProven()) health.onEcho();
         else health.onAlive();
         int used = 0;
         while (in.remaining() >= 2) {

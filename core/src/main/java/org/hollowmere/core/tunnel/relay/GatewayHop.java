@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.relay;
 
+import org.hollowmere.core.flow.X;
 import java.util.Arrays;
 import java.util.Map;
 import org.hollowmere.core.flow.CoDel;
@@ -40,7 +41,7 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     private long stalledUntil = Long.MIN_VALUE;
 
     GatewayHop(Relay relay, Terms terms, long leaseId) {
-        super(relay, terms, HopMemory.STATE_BYTES, 2 * terms.rateClass().window + terms.rateClass().burst);
+        super(relay, terms, HopMemory.STATE_BYTES, 2 * Math.max(X.GATE, terms.rateClass().window) + terms.rateClass().burst);
         this.leaseId = leaseId;
         sender = new CellSender(
                 relay.timers(),
@@ -90,7 +91,7 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     }
 
     private boolean mayBorrow(long source) {
-        int window = terms.rateClass().window;
+        int window = Math.max(X.GATE, terms.rateClass().window);
         int free = window + window / 2 - packer.cellsWaiting();
         boolean fits = packer.cellsWaiting() < window || free > freeCellsNeeded(packer.itemsWaiting(source));
         long needed = packer.heapBytes() + HopMemory.CELL_BYTES + headroom();
@@ -130,7 +131,7 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     }
 
     private boolean isFull() {
-        return packer.cellsWaiting() > 2 * terms.rateClass().window
+        return packer.cellsWaiting() > 2 * Math.max(X.GATE, terms.rateClass().window)
                 || packer.heapBytes() + HopMemory.CELL_BYTES > memory.secured();
     }
 
