@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.cell;
 
+import org.hollowmere.core.flow.Overtaking;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ public final class CellPacker {
     private final Map<Long, Source> sources = new HashMap<>(2);
     private final FairQueue<Source> scheduler;
 
+    private final Overtaking overtaking = new Overtaking();
     private int bytes;
     private int items;
     private boolean flushDue;
@@ -51,7 +53,13 @@ public final class CellPacker {
 
     public void add(long sourceId, byte[] item) {
         Source source = sources.computeIfAbsent(sourceId, Source::new);
-        source.waiting.add(new Item(item, timers.now()));
+        Item first = source.waiting.peek();
+        boolean isShort = CellFormat.isShort(item.length);
+        if (!isShort) overtaking.onLongPacket();
+        // It takes on the age of the queue, which is measured at its head.
+        if (isShort && first != null && first.since < timers.now() && !CellFormat.isShort(first.bytes.length) && overtaking.take())
+            source.waiting.addFirst(new Item(item, first.since));
+        else source.waiting.add(new Item(item, timers.now()));
         scheduler.setActive(source.flow, true);
         bytes += item.length;
         items++;

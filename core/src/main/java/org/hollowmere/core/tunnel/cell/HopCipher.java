@@ -38,7 +38,7 @@ public final class HopCipher {
         this.crypto = crypto;
         key = crypto.hmac(buildKey, Bytes.ascii("hop key"), ephemeralSecret);
         firstNumber = Bytes.i32(crypto.hmac(key, Bytes.ascii("first number")), 0) >>> 2;
-        seen = new ReplayWindow(8 * rateClass.window);
+        seen = new ReplayWindow(8 * rateClass.mostCells());
         nextNumber = firstNumber;
     }
 
