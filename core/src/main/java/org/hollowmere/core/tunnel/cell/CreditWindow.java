@@ -81,8 +81,10 @@ public final class CreditWindow {
     private long returned;
     private int window;
 
-    /** What a standing queue has left of the window. It is the most that there can be if there was none. */
+    /** The window is no larger. This is lifted when a cell has left at once, but only slowly after a standing queue. */
     private int ceiling;
+
+    private boolean hasQueued;
 
     private long received;
     private long departed;
@@ -105,7 +107,7 @@ public final class CreditWindow {
         this.rateClass = rateClass;
         this.openingUntil = timers.now() + OPENING_MILLIS;
         this.departures = new RateMeter(isWide() ? WIDE_SPAN_MILLIS : SPAN_MILLIS);
-        this.ceiling = rateClass.mostCells();
+        this.ceiling = isWide() ? rateClass.window : rateClass.burst;
         this.window = rateClass.burst;
         this.limit = window;
         this.highestLimit = window;
@@ -129,7 +131,7 @@ public final class CreditWindow {
                     Math.min(leastWideWindow(), maxWideWindow()),
                     maxWideWindow());
         } else if (departed == received) {
-            ceiling = Math.min(rateClass.mostCells(), ceiling + 2);
+            ceiling = hasQueued ? Math.min(rateClass.mostCells(), ceiling + 2) : rateClass.mostCells();
         }
         adjust();
     }
@@ -168,10 +170,10 @@ public final class CreditWindow {
         if (!isWide() && departed < received && queuedMillis >= STANDING_MILLIS) {
             ceiling = Math.clamp(
                     (departed - departedBefore) * STANDING_MILLIS / queuedMillis * 3 / 2 + 2, MIN_WINDOW, rateClass.mostCells());
+            hasQueued = true;
             startPeriod();
         }
-        if (!isWide() && departed > 0) window = Math.min(ceiling, Math.max(windowAtRest(), windowForRate()));
-        else window = Math.min(ceiling, window);
+        if (!isWide()) window = Math.min(ceiling, Math.max(windowAtRest(), windowForRate()));
         // The memory for one cell is kept for grantOne.
         int covered = Math.clamp(memory.cellsAffordable() - 1L, 0, window);
         long due = departed + covered;
