@@ -1,5 +1,6 @@
 package org.hollowmere.lab.load;
 
+import org.hollowmere.core.link.Links;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
@@ -71,7 +72,7 @@ public final class CellPump implements LinkListener {
         int type = in.u8();
         long hopId = in.i64();
         if (type == TunnelFrame.BUILD) {
-            sink = new CreditWindow(env.timers(), link, hopId, rate);
+            sink = new CreditWindow(env.timers(), link, hopId, rate, () -> Links.NO_LIMIT);
             link.send(TunnelFrame.start(TunnelFrame.ANSWER, hopId)
                     .zeros(BuildReply.SIZE)
                     .toBytes());

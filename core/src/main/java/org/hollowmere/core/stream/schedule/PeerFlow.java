@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream.schedule;
 
+import org.hollowmere.core.flow.Overtaking;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -59,6 +60,8 @@ public final class PeerFlow {
     /** By lease, the last used last. */
     private final LinkedHashMap<Long, Gateway> gateways = new LinkedHashMap<>(2);
 
+    private final Overtaking overtaking = new Overtaking();
+    private @Nullable JumpStart jumpStart;
     private long arrivedAt = Long.MIN_VALUE;
     private long openedAt = Long.MIN_VALUE;
     private long restUntil = Long.MIN_VALUE;
@@ -74,6 +77,43 @@ public final class PeerFlow {
 
     public ReadyQueue queue(Lane lane) {
         return queues.computeIfAbsent(lane, _ -> new ReadyQueue(timers, roundTrips, lane));
+    }
+
+    /** A transfer has fragments to send, and the network has no queues that we know of. */
+    public void jumpStartIfIdle() {
+        if (window.isUnused() && (jumpStart == null || jumpStart.mayBeRepeated()) && !isBusy())
+            jumpStart = new JumpStart(timers, this::onRoom);
+    }
+
+    /** Whether fragments of this lane may go to the lease now. A few of a conversation pass the windows that a transfer fills. */
+    public boolean hasRoom(Lane lane, Tunnel.Outbound tunnel, Lease lease) {
+        if (lane == Lane.TRANSFERS && jumpStart != null) {
+            if (jumpStart.allows(tunnel, lease)) return true;
+            if (jumpStart.overrulesWindows()) return false;
+        }
+        if (lane == Lane.CONVERSATIONS && overtaking.isEarned()) return true;
+        // What is on its way to a peer's dead leases must not keep back what would find its restart.
+        return hasRoomAt(lease) && (lane == Lane.RESTARTS || window.hasRoom());
+    }
+
+    public void onSent(Lane lane, Tunnel.Outbound tunnel, Lease lease, int bytes) {
+        if (lane != Lane.TRANSFERS) {
+            overtaking.take();
+            return;
+        }
+        overtaking.onLongPacket();
+        if (jumpStart != null) jumpStart.onSent(tunnel, lease, bytes);
+    }
+
+    /** Whether a queue of this length at a gateway is only that of a transfer's first flight. */
+    public boolean explains(long queueMillis) {
+        return jumpStart != null && jumpStart.isUnderWay() && queueMillis <= CongestionWindow.FIRST_FLIGHT_QUEUE_MILLIS;
+    }
+
+    /** A gateway has reported a queue that is not {@linkplain #explains explained}, or had no room. */
+    public void onQueue() {
+        window.onQueue();
+        if (jumpStart != null && jumpStart.isUnderWay()) jumpStart.onTooFast();
     }
 
     public boolean hasRoomAt(Lease lease) {
@@ -105,6 +145,7 @@ public final class PeerFlow {
     public void onArrived(Lease lease) {
         arrivedAt = timers.now();
         retries.onAnswered();
+        if (jumpStart != null) jumpStart.onAnswered();
         Gateway gateway = gateways.get(lease.id());
         if (gateway != null) gateway.goneUntil = Long.MIN_VALUE;
     }

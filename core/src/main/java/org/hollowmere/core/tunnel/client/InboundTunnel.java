@@ -29,7 +29,7 @@ final class InboundTunnel extends OwnedTunnel implements Tunnel.Inbound {
                 answer.leaseId(),
                 expiresAt,
                 circuit.rateClass == RateClass.WIDE);
-        window = new CreditWindow(env.timers(), circuit.link, circuit.id, circuit.rateClass);
+        window = new CreditWindow(env.timers(), circuit.link, circuit.id, circuit.rateClass, pool::lineKbit);
     }
 
     @Override
@@ -50,7 +50,8 @@ final class InboundTunnel extends OwnedTunnel implements Tunnel.Inbound {
         pool.onCell(this);
         int payloadLength = length - HopCipher.INWARD_OVERHEAD;
         var in = new WireReader(buffer, at + HopCipher.INWARD_PAYLOAD_AT, payloadLength);
-        if (Bytes.u16(buffer, at + HopCipher.INWARD_PAYLOAD_AT) == 0) health.onEcho();
+        // A gateway sends no echo while it has a queue, so any first cell will do.
+        if (Bytes.u16(buffer, at + HopCipher.INWARD_PAYLOAD_AT) == 0 || !health.isProven()) health.onEcho();
         else health.onAlive();
         int used = 0;
         while (in.remaining() >= 2) {

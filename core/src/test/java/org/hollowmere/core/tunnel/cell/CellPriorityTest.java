@@ -28,7 +28,7 @@ class CellPriorityTest {
         int prompt = 0;
         for (int i = 0; i < cells; i++) {
             timers.advance(timers.now() + 100);
-            if (priorities.next(waiting) == Priority.EXPEDITED) prompt++;
+            if (priorities.next(waiting, false) == Priority.EXPEDITED) prompt++;
         }
         return prompt;
     }

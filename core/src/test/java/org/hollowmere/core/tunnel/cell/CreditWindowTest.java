@@ -21,7 +21,7 @@ class CreditWindowTest {
                 limit = Bytes.i32((byte[]) arguments[0], TunnelFrame.HEADER + Integer.BYTES);
                 return null;
             });
-    private final CreditWindow window = new CreditWindow(timers, link, 1, RateClass.CHAT);
+    private final CreditWindow window = new CreditWindow(timers, link, 1, RateClass.CHAT, () -> 8_000);
     private long received;
     private long departed;
 
@@ -53,7 +53,7 @@ class CreditWindowTest {
 
     @Test
     void aWideTunnelGetsWhatItsLinkHoldsAndLosesWhatItReturns() throws Malformed {
-        var wide = new CreditWindow(timers, link, 1, RateClass.WIDE);
+        var wide = new CreditWindow(timers, link, 1, RateClass.WIDE, () -> 100_000);
         for (int cell = 0; cell < 1_000; cell++) {
             assertThat(wide.admit()).isTrue();
             wide.onDeparted();

@@ -16,7 +16,7 @@ class HopCreditTest {
 
     private final Timers timers = new Timers(0);
     private final Link link =
-            (Link) Proxy.newProxyInstance(Link.class.getClassLoader(), new Class<?>[] {Link.class}, (_, _, _) -> null);
+            (Link) Proxy.newProxyInstance(Link.class.getClassLoader(), new Class<?>[] {Link.class}, (_, method, _) -> method.getName().equals("roundTripMillis") ? 100 : null);
 
     @Test
     void aSenderWhoseCellsAllWaitForTheLineGetsCreditBeforeItWouldEndTheTunnel() {
@@ -51,7 +51,7 @@ class HopCreditTest {
 
     private HopCredit creditFrom(SharedBuffer loans) {
         var memory = new HopMemory(loans.open(), CHAT, true, HopMemory.endpointState(CHAT), CHAT.window);
-        return new HopCredit(timers, new CreditWindow(timers, link, 1, CHAT, memory));
+        return new HopCredit(timers, new CreditWindow(timers, link, 1, CHAT, () -> 8_000, memory));
     }
 
     private static int fill(HopCredit credit) {
