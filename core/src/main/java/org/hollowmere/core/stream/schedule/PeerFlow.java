@@ -87,7 +87,7 @@ public final class PeerFlow {
 
     /** Whether fragments of this lane may go to the lease now. A few of a conversation pass the windows that a transfer fills. */
     public boolean hasRoom(Lane lane, Tunnel.Outbound tunnel, Lease lease) {
-        if (lane == Lane.TRANSFERS && jumpStart != null) {
+        if (lane == Lane.TRANSFERS && jumpStart != null && lease.broadband()) {
             if (jumpStart.allows(tunnel, lease)) return true;
             if (jumpStart.overrulesWindows()) return false;
         }
@@ -106,8 +106,8 @@ public final class PeerFlow {
     }
 
     /** Whether a queue of this length at a gateway is only that of a transfer's first flight. */
-    public boolean explains(long queueMillis) {
-        return jumpStart != null && jumpStart.isUnderWay() && queueMillis <= CongestionWindow.FIRST_FLIGHT_QUEUE_MILLIS;
+    public boolean explains(Lease lease, long queueMillis) {
+        return lease.broadband() && jumpStart != null && jumpStart.isUnderWay() && queueMillis <= CongestionWindow.FIRST_FLIGHT_QUEUE_MILLIS;
     }
 
     /** A gateway has reported a queue that is not {@linkplain #explains explained}, or had no room. */

@@ -48,6 +48,9 @@ final class LossDetector {
     /** A retransmission costs one unit of the retry budget for each this many datagrams. */
     private static final int DATAGRAMS_PER_RETRY = 4;
 
+    /** Fewer on a route make no queue that a short datagram could pass for long. */
+    private static final int QUEUED_FROM_DATAGRAMS = 32;
+
     private static final class Sent {
         final int counter;
         final Route route;
@@ -76,7 +79,7 @@ final class LossDetector {
         }
 
         boolean isOvertaken() {
-            return route.hasDeliveredAfter(counter, isLong() && route.inFlight > HedgingPolicy.FEW_DATAGRAMS);
+            return route.hasDeliveredAfter(counter, isLong() && route.inFlight > QUEUED_FROM_DATAGRAMS);
         }
 
         boolean isNeeded() {

@@ -414,7 +414,7 @@ public final class StreamSender implements Sender {
      * lost.
      */
     private void onQueueAtGateway(Route route, boolean busy, long waitMillis) {
-        if (!busy && route.inFlight > 0 && flow().explains(waitMillis)) return;
+        if (!busy && route.inFlight > 0 && flow().explains(route.lease, waitMillis)) return;
         route.onQueueAtGateway(waitMillis, env.now());
         if (busy) route.busyAt = env.now();
         if (route.inFlight == 0) return;

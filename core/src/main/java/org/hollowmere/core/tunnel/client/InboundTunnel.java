@@ -17,6 +17,9 @@ import org.hollowmere.core.wire.WireReader;
 
 /** A tunnel that a destination receives through. */
 final class InboundTunnel extends OwnedTunnel implements Tunnel.Inbound {
+    /** Of the uplink, since nothing measures the downlink, which is seldom narrower. */
+    private static final int BROADBAND_KBIT = 3_000;
+
     private final Lease lease;
     private final CreditWindow window;
 
@@ -28,7 +31,8 @@ final class InboundTunnel extends OwnedTunnel implements Tunnel.Inbound {
                 new Contact(gateway.id(), gateway.endpoint(), answer.zeroRttKey()),
                 answer.leaseId(),
                 expiresAt,
-                circuit.rateClass == RateClass.WIDE);
+                circuit.rateClass == RateClass.WIDE,
+                pool.lineKbit() >= BROADBAND_KBIT);
         window = new CreditWindow(env.timers(), circuit.link, circuit.id, circuit.rateClass, pool::lineKbit);
     }
 

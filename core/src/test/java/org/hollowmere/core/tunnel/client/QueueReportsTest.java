@@ -81,6 +81,9 @@ class QueueReportsTest {
         network.run(2_000);
         wide.ignored.add(TunnelFrame.NOTICE);
         Tunnel.Outbound tunnel = wide.pool.outbound().getFirst();
+        network.relays.stream()
+                .filter(relay -> tunnel.hasGuard(relay.contact()))
+                .forEach(guard -> guard.router().limitUplink(4_000));
         for (int step = 0; step < 10 && tunnel.queueDelayMillis() == 0; step++, network.run(100)) {
             for (int i = 0; i < 100; i++)
                 tunnel.send(wide.pool.inbound().getFirst().lease(), new byte[900], TraceTag.of(TraceTag.Purpose.PROBE));
