@@ -1,6 +1,5 @@
 package org.hollowmere.lab.load;
 
-import org.hollowmere.core.link.Links;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
@@ -9,6 +8,7 @@ import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.LinkListener;
+import org.hollowmere.core.link.Links;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.cell.BuildRecord;
 import org.hollowmere.core.tunnel.cell.BuildReply;

@@ -1,12 +1,12 @@
 package org.hollowmere.core.stream.schedule;
 
-import org.hollowmere.core.flow.Overtaking;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.flow.DeliveryWindow;
+import org.hollowmere.core.flow.Overtaking;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timers;
@@ -107,7 +107,10 @@ public final class PeerFlow {
 
     /** Whether a queue of this length at a gateway is only that of a transfer's first flight. */
     public boolean explains(Lease lease, long queueMillis) {
-        return lease.broadband() && jumpStart != null && jumpStart.isUnderWay() && queueMillis <= CongestionWindow.FIRST_FLIGHT_QUEUE_MILLIS;
+        return lease.broadband()
+                && jumpStart != null
+                && jumpStart.isUnderWay()
+                && queueMillis <= CongestionWindow.FIRST_FLIGHT_QUEUE_MILLIS;
     }
 
     /** A gateway has reported a queue that is not {@linkplain #explains explained}, or had no room. */

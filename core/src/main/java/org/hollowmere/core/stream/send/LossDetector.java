@@ -407,7 +407,8 @@ final class LossDetector {
 
     /** Suspects the route of a missing datagram that needed no ACK, such as an ACK or a hedged copy of one. */
     private void judge(Sent datagram) {
-        if (!datagram.judged && !datagram.route.hasDeliveredAfter(datagram.counter - 1, false)) routes.onSilent(datagram.route);
+        if (!datagram.judged && !datagram.route.hasDeliveredAfter(datagram.counter - 1, false))
+            routes.onSilent(datagram.route);
         datagram.judged = true;
     }
 

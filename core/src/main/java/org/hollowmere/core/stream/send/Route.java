@@ -1,7 +1,7 @@
 package org.hollowmere.core.stream.send;
 
-import org.hollowmere.core.stream.receive.PendingAcks;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.stream.receive.PendingAcks;
 import org.hollowmere.core.stream.schedule.SendScheduler;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.client.Tunnel;

@@ -538,7 +538,8 @@ public final class StreamSender implements Sender {
             return Progress.IDLE;
         }
         lane = windowLane();
-        if (lane == Lane.TRANSFERS && !env.load().wasCongested() && !env.load().doQueuesPersist()) flow().jumpStartIfIdle();
+        if (lane == Lane.TRANSFERS && !env.load().wasCongested() && !env.load().doQueuesPersist())
+            flow().jumpStartIfIdle();
         Route route = routes.choose(Need.WINDOW_AND_ROOM, null);
         heldByPeer = route == null && routes.obstacle() != RouteSelector.Obstacle.ROOM;
         fragmentsStranded = route == null && routes.obstacle() == RouteSelector.Obstacle.NO_LEASE;

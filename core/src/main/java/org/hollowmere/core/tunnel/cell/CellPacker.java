@@ -1,12 +1,12 @@
 package org.hollowmere.core.tunnel.cell;
 
-import org.hollowmere.core.flow.Overtaking;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.hollowmere.core.flow.FairQueue;
+import org.hollowmere.core.flow.Overtaking;
 import org.hollowmere.core.time.Timers;
 import org.jspecify.annotations.Nullable;
 

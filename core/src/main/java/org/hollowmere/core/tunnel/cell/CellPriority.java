@@ -1,9 +1,9 @@
 package org.hollowmere.core.tunnel.cell;
 
-import org.hollowmere.core.flow.Overtaking;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import org.hollowmere.core.flow.Overtaking;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.time.Timers;

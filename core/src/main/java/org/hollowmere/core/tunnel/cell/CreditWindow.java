@@ -98,7 +98,8 @@ public final class CreditWindow {
         this(timers, link, hopId, rateClass, lineKbit, new Unlimited());
     }
 
-    public CreditWindow(Timers timers, Link link, long hopId, RateClass rateClass, IntSupplier lineKbit, Memory memory) {
+    public CreditWindow(
+            Timers timers, Link link, long hopId, RateClass rateClass, IntSupplier lineKbit, Memory memory) {
         this.lineKbit = lineKbit;
         this.memory = memory;
         this.timers = timers;
@@ -169,7 +170,9 @@ public final class CreditWindow {
         long queuedMillis = timers.now() - standingSince;
         if (!isWide() && departed < received && queuedMillis >= STANDING_MILLIS) {
             ceiling = Math.clamp(
-                    (departed - departedBefore) * STANDING_MILLIS / queuedMillis * 3 / 2 + 2, MIN_WINDOW, rateClass.mostCells());
+                    (departed - departedBefore) * STANDING_MILLIS / queuedMillis * 3 / 2 + 2,
+                    MIN_WINDOW,
+                    rateClass.mostCells());
             hasQueued = true;
             startPeriod();
         }

@@ -29,12 +29,15 @@ public record Lease(Contact gateway, long id, long expiresAt, boolean wide, bool
         Contact gateway = Contact.read(in);
         long id = in.i64();
         long expiry = in.u32();
-        return new Lease(gateway, id, expiry % BROADBAND_BIT * 60_000, (expiry & WIDE_BIT) != 0, (expiry & BROADBAND_BIT) != 0);
+        return new Lease(
+                gateway, id, expiry % BROADBAND_BIT * 60_000, (expiry & WIDE_BIT) != 0, (expiry & BROADBAND_BIT) != 0);
     }
 
     /** Expiries are whole minutes, so that one does not give away when its tunnel was built. */
     public WireWriter write(WireWriter out) {
-        return gateway.write(out).i64(id).u32((expiresAt / 60_000) | (wide ? WIDE_BIT : 0) | (broadband ? BROADBAND_BIT : 0));
+        return gateway.write(out)
+                .i64(id)
+                .u32((expiresAt / 60_000) | (wide ? WIDE_BIT : 0) | (broadband ? BROADBAND_BIT : 0));
     }
 
     /** Whether it is unexpired even if our clock is as slow as it may be. */

@@ -1,10 +1,9 @@
 package org.hollowmere.core.tunnel.relay;
 
-import org.hollowmere.core.tunnel.cell.RateClass;
-import org.hollowmere.core.flow.RateMeter;
 import java.util.Arrays;
 import java.util.Map;
 import org.hollowmere.core.flow.CoDel;
+import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.CellPacker;
@@ -12,6 +11,7 @@ import org.hollowmere.core.tunnel.cell.CellSender;
 import org.hollowmere.core.tunnel.cell.HopCipher;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.cell.Notice;
+import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
@@ -31,7 +31,6 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
 
     /** The cells that may wait, for each that has just left. */
     private static final int WAITING_FOR_EACH_SENT = 3;
-
 
     /** A stall report expires after this time. The next hop repeats it for every cell while the stall lasts. */
     private static final long STALLED_FOR_MILLIS = 2_000;
@@ -119,7 +118,8 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     /** A tunnel that is draining fast may hold more, for while a transfer waits for its first credit. */
     private void resize() {
         RateClass rateClass = terms.rateClass();
-        long forRate = (long) (WAITING_FOR_EACH_SENT * departures.recentTotal(relay.timers().now()));
+        long forRate = (long)
+                (WAITING_FOR_EACH_SENT * departures.recentTotal(relay.timers().now()));
         window = Math.clamp(forRate, packer.cellsWaiting() == 0 ? rateClass.window : window, rateClass.mostCells());
     }
 
@@ -163,8 +163,7 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     }
 
     private boolean isFull() {
-        return packer.cellsWaiting() > 2 * window
-                || packer.heapBytes() + HopMemory.CELL_BYTES > memory.secured();
+        return packer.cellsWaiting() > 2 * window || packer.heapBytes() + HopMemory.CELL_BYTES > memory.secured();
     }
 
     private void emit(byte[] payload) {

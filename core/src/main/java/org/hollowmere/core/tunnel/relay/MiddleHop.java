@@ -63,7 +63,12 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
         window = new HopCredit(
                 timers,
                 new CreditWindow(
-timers, inbound ? far : terms.near(), inbound ? farId : terms.nearId(), rateClass, relay::lineKbit, memory));
+                        timers,
+                        inbound ? far : terms.near(),
+                        inbound ? farId : terms.nearId(),
+                        rateClass,
+                        relay::lineKbit,
+                        memory));
     }
 
     void extend(byte[] build, BuildReply accepted, Answerer answerer) {

@@ -70,6 +70,38 @@ class CreditWindowTest {
                 .isFalse();
     }
 
+    @Test
+    void anIdleTunnelGetsWhatTheLinePassesInALongRoundTrip() {
+        arrive();
+        depart();
+        assertThat(limit - received).isEqualTo(RateClass.CHAT.window);
+
+        limit = RateClass.CHAT.burst;
+        var narrow = new CreditWindow(timers, link, 2, RateClass.CHAT, () -> 1_000);
+        for (int cell = 1; cell <= 200; cell++) {
+            timers.advance(timers.now() + 1_000);
+            assertThat(narrow.admit()).isTrue();
+            narrow.onDeparted();
+            assertThat(limit - cell).isLessThanOrEqualTo(RateClass.CHAT.burst);
+        }
+    }
+
+    @Test
+    void aSmallTunnelGetsMoreWhileItIsFastAndMayReturnThat() throws Malformed {
+        for (int cell = 0; cell < 500; cell++) {
+            timers.advance(timers.now() + 1);
+            arrive();
+            depart();
+        }
+        assertThat(limit - received).as("cells, of which the link holds 100").isBetween(300L, 400L);
+
+        timers.advance(timers.now() + 2_000);
+        long returned = limit - received;
+        window.onReturned(new WireReader(new WireWriter().u32(returned).toBytes()));
+
+        assertThat(limit - received - returned).isEqualTo(RateClass.CHAT.window);
+    }
+
     private void arrive() {
         assertThat(window.admit()).isTrue();
         received++;

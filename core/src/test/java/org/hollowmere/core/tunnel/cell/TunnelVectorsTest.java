@@ -233,7 +233,8 @@ class TunnelVectorsTest {
 
     private void credit(long hopId) {
         var sent = new ArrayList<byte[]>();
-        InvocationHandler recorder = (_, method, arguments) -> method.getName().equals("roundTripMillis") ? (Object) 100 : sent.add((byte[]) arguments[0]);
+        InvocationHandler recorder = (_, method, arguments) ->
+                method.getName().equals("roundTripMillis") ? (Object) 100 : sent.add((byte[]) arguments[0]);
         var link = (Link) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Link.class}, recorder);
         var window = new CreditWindow(vectors.env().timers(), link, hopId, RateClass.CHAT, () -> 8_000);
         while (sent.isEmpty() && window.admit()) window.onDeparted();
