@@ -16,6 +16,9 @@ import org.hollowmere.core.time.Timers;
  *   <li>After hundreds of failures, a stream that fails again rests. A few at a time then try for all, and the first answer wakes
  *       the others. That bounds the work, however many streams there are.
  * </ol>
+ *
+ * <p>A session init that is turned away spends none of it, or a lying gateway could slow the peer's open streams. It waits for a
+ * pause that all new streams to the peer share, and that any one's success ends.
  */
 public final class RetryQueue {
     private static final double RETRIES_PER_SUCCESS = 0.2;
@@ -28,11 +31,15 @@ public final class RetryQueue {
 
     private static final long TRY_EVERY_MILLIS = 50;
 
+    public static final long MAX_OPENING_PAUSE_MILLIS = 4_000;
+
     private final Timers timers;
     private final LinkedHashSet<Sender> resting = new LinkedHashSet<>(0);
     private final TokenBucket saved;
     private final Timer nextTry;
     private int failures;
+    private long openingPause;
+    private long doublesFrom = Long.MIN_VALUE;
 
     RetryQueue(Timers timers) {
         this.timers = timers;
@@ -62,6 +69,20 @@ public final class RetryQueue {
         resting.add(stream);
         if (!nextTry.isSet()) nextTry.after(TRY_EVERY_MILLIS);
         return true;
+    }
+
+    /** The peer has turned a session init away. Returns the mean pause before the next, which doubles once in each pause. */
+    public long onTurnedAway(long leastMillis) {
+        if (timers.now() < doublesFrom) return openingPause;
+        openingPause = Math.clamp(2 * openingPause, leastMillis, MAX_OPENING_PAUSE_MILLIS);
+        doublesFrom = timers.now() + openingPause / 2;
+        return openingPause;
+    }
+
+    /** It has taken one, or has added leases. */
+    public void onRoomToOpen() {
+        openingPause = 0;
+        doublesFrom = Long.MIN_VALUE;
     }
 
     public void remove(Sender stream) {

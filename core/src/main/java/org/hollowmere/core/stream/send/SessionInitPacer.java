@@ -1,7 +1,10 @@
 package org.hollowmere.core.stream.send;
 
+import java.util.function.Supplier;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKey;
+import org.hollowmere.core.stream.schedule.PeerFlow;
+import org.hollowmere.core.stream.schedule.RetryQueue;
 import org.hollowmere.core.stream.schedule.StreamEnvironment;
 import org.hollowmere.core.time.Timers;
 
@@ -11,14 +14,12 @@ import org.hollowmere.core.time.Timers;
  * <p>The stream draws a random rank, and is <i>barred</i> while that is not below the share in the peer's lease set. It
  * keeps the rank, so that retries add no load. A barred stream sends nothing, looks up the lease set once more, and
  * then fails. A flood ignores the share, so a barred stream may pay the peer's effort instead, and waits longer if it can
- * afford that. A stream that is not barred, but whose session init is dropped, backs off exponentially with jitter,
+ * afford that. A stream that is not barred, but whose session init is dropped, pauses as its peer's {@link RetryQueue} says,
  * and fails too if for as long every try has met a busy gateway.
  */
 final class SessionInitPacer {
     /** For every four leases of the peer. A peer with few leases is about to add more, and one with many cannot. */
     private static final long FIRST_BACKOFF_MILLIS = 250;
-
-    private static final long MAX_BACKOFF_MILLIS = 4_000;
 
     /** Counted from the first message, so that the application has an outcome within 10 s. */
     private static final long REFUSE_AFTER_MILLIS = 9_000;
@@ -37,17 +38,19 @@ final class SessionInitPacer {
     private static final int NOT_DRAWN = -1;
 
     private final StreamEnvironment env;
+    private final Supplier<PeerFlow> peer;
     private int rank = NOT_DRAWN;
     private int leases;
     private boolean peerLimits;
-    private long backoff;
+    private boolean turnedAway;
     private long busySince = Timers.NEVER;
     private long busyAt = Long.MIN_VALUE;
     private long notBefore = Long.MIN_VALUE;
     private long recheckAt = Timers.NEVER;
     private long refusedAt = Timers.NEVER;
 
-    SessionInitPacer(StreamEnvironment env) {
+    SessionInitPacer(StreamEnvironment env, Supplier<PeerFlow> peer) {
+        this.peer = peer;
         this.env = env;
     }
 
@@ -61,12 +64,12 @@ final class SessionInitPacer {
 
     /** Whether the peer is known to be short of room for new streams. */
     boolean isPeerBusy() {
-        return peerLimits || backoff > 0;
+        return peerLimits || turnedAway;
     }
 
     /** Whether a peer that has few leases has just begun to turn it away. */
     boolean awaitsMoreLeases() {
-        return backoff > 0
+        return turnedAway
                 && leases <= FEW_LEASES
                 && env.now() - GROWTH_MILLIS < busySince
                 && busySince != Timers.NEVER;
@@ -106,7 +109,7 @@ final class SessionInitPacer {
      */
     void onGatewayBusy(long otherOpenedAt) {
         // A longer pause than any backoff was spent behind our other streams, and was no try.
-        if (env.now() > busyAt + 2 * MAX_BACKOFF_MILLIS) busySince = Timers.NEVER;
+        if (env.now() > busyAt + 2 * RetryQueue.MAX_OPENING_PAUSE_MILLIS) busySince = Timers.NEVER;
         busyAt = env.now();
         busySince = Math.min(busySince, env.now());
         if (env.now() - Math.max(busySince, otherOpenedAt) >= REFUSE_AFTER_MILLIS)
@@ -121,8 +124,9 @@ final class SessionInitPacer {
 
     void onTurnedAway() {
         if (!maySend()) return; // Each datagram of one attempt may cause its own NACK.
-        backoff = Math.clamp(2 * backoff, FIRST_BACKOFF_MILLIS * Math.max(1, leases / 4), MAX_BACKOFF_MILLIS);
-        notBefore = env.now() + env.random().nextLong(backoff / 2, backoff + backoff / 2);
+        turnedAway = true;
+        long pause = peer.get().retries.onTurnedAway(FIRST_BACKOFF_MILLIS * Math.max(1, leases / 4));
+        notBefore = env.now() + env.random().nextLong(pause / 2, pause + pause / 2);
         // The share may have fallen since. A busy peer's lease set is cached only briefly, so a lookup gets a recent
         // one.
         if (peerLimits || leases == LeaseSet.MAX_LEASES) recheckAt = env.now();
@@ -164,7 +168,8 @@ final class SessionInitPacer {
     }
 
     private void endBackoff() {
-        backoff = 0;
+        if (turnedAway) peer.get().retries.onRoomToOpen();
+        turnedAway = false;
         notBefore = Long.MIN_VALUE;
     }
 }

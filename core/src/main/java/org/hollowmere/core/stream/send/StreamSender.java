@@ -158,7 +158,7 @@ public final class StreamSender implements Sender {
         this.routes = new RouteSelector(env, replyLeases, sendBuffer, conflicts, () -> lane, this::flow);
         this.lossDetector = new LossDetector(env, scheduler.roundTrips(), sendBuffer, routes, this::flow);
         this.probeTimer = new ProbeTimer(env);
-        this.initPacer = new SessionInitPacer(env);
+        this.initPacer = new SessionInitPacer(env, this::flow);
         this.hedging = new HedgingPolicy(env, session, lossDetector, pendingAcks, initPacer);
         this.writer = new DatagramWriter(env, owner, session, sendBuffer, replyLeases, lossDetector);
     }
