@@ -392,6 +392,7 @@ final class StreamConnection
         return admission.laneFor(sendBuffer.nextMessageBytes());
     }
 
+public boolean wasTrial() {return admission.wasTrial;}
     @Override
     public boolean hadTurn() {
         return admission.hadTurn();

@@ -89,6 +89,7 @@ public final class Admission {
         private long heldSince = Timers.NEVER;
 
         private boolean askedAgain;
+        public boolean wasTrial;
 
         private Account(Address peer, boolean started, Runnable offerRoom, Runnable refuse) {
             this.peer = peer;
@@ -117,6 +118,8 @@ public final class Admission {
         }
 
         public void onAccepted(int messageBytes) {
+            wasTrial = isTrial();
+            if (wasTrial) spread = -1;
             heldSince = Timers.NEVER;
             if (equals(nextTransfer)) nextTransferUntil = Long.MIN_VALUE;
             if (isPage(messageBytes)) pages.add(messageBytes, timers.now());
@@ -206,7 +209,9 @@ public final class Admission {
         }
 
         private boolean isTrial() {
-            return transfers.inTransit() == 0 && heldSince <= timers.now() - TRIAL_AFTER_MILLIS;
+            if (transfers.inTransit() > 0 || heldSince > timers.now() - TRIAL_AFTER_MILLIS) return false;
+            if (Boolean.getBoolean("v1") && spread < 0) spread = scheduler.random().nextLong(25_000);
+            return heldSince <= timers.now() - TRIAL_AFTER_MILLIS - spread;
         }
 
         private boolean fitsOwnTunnels(int forPeer, int beyondATurn) {
@@ -291,6 +296,7 @@ public final class Admission {
     private @Nullable Account nextTransfer;
 
     private long nextTransferUntil = Long.MIN_VALUE;
+    private long spread = -1;
     private long startedAt = Long.MIN_VALUE;
     private long newcomerUntil;
     private boolean sawBusyLine;

@@ -220,6 +220,7 @@ public final class SendScheduler {
         return Math.min(Math.min(ofLine, measured), mostPerSecond());
     }
 
+    java.util.random.RandomGenerator random() { return env.random(); }
     int firstBytesToPeer() {
         return env.tunnels().firstBytesToPeer();
     }

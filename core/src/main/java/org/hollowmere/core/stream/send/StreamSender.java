@@ -84,6 +84,7 @@ public final class StreamSender implements Sender {
 
         /** Whether it was admitted for that reason. */
         boolean hadTurn();
+ default boolean wasTrial() {return false;}
     }
 
     private final StreamEnvironment env;
@@ -662,7 +663,7 @@ public final class StreamSender implements Sender {
         if (seeksRestartedPeer()) return Lane.RESTARTS;
         long left = sendBuffer.nextDeadline() - RestartTimers.MAX_RESEND_DELAY - env.now();
         boolean behind = sendBuffer.backlogBytes() * CATCH_UP_MILLIS > sendBuffer.bytes() * left;
-        return behind && owner.lane() == Lane.TRANSFERS ? Lane.CONVERSATIONS : owner.lane();
+        return behind && !(Boolean.getBoolean("v4") && owner.wasTrial()) && owner.lane() == Lane.TRANSFERS ? Lane.CONVERSATIONS : owner.lane();
     }
 
     private boolean isAnswerDue() {

@@ -1,0 +1,1 @@
+package org.hollowmere.lab.sim; public class Cheap { public static org.hollowmere.core.crypto.Crypto get(){return new StandInCrypto();} }
