@@ -1,5 +1,6 @@
 package org.hollowmere.core.flow;
 
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.hollowmere.core.time.Timers;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,6 @@ public final class FairQueue<T> {
         private boolean listed;
         private long waitingSince;
         private long listedAt;
-        private @Nullable Flow<T> behind;
 
         public Flow(T owner) {
             this.owner = owner;
@@ -32,17 +32,13 @@ public final class FairQueue<T> {
     private final Timers timers;
     private final int quantum;
     private final long headStartMillis;
-    private final @Nullable Consumer<T> onRemoved;
-
-    // The two lists are linked through their flows, so an empty queue is one small object.
-    private @Nullable Flow<T> firstNew;
-    private @Nullable Flow<T> lastNew;
-    private @Nullable Flow<T> firstOld;
-    private @Nullable Flow<T> lastOld;
+    private final Consumer<T> onRemoved;
+    private final ArrayDeque<Flow<T>> newFlows = new ArrayDeque<>(2);
+    private final ArrayDeque<Flow<T>> oldFlows = new ArrayDeque<>(2);
 
     /** {@code quantum} is the bytes that a flow may send in one turn. */
     public FairQueue(Timers timers, int quantum) {
-        this(timers, quantum, Long.MAX_VALUE, null);
+        this(timers, quantum, _ -> {});
     }
 
     /** {@code onRemoved} is called for each idle flow that leaves the queue, so that its owner can be discarded. */
@@ -50,7 +46,7 @@ public final class FairQueue<T> {
         this(timers, quantum, Long.MAX_VALUE, onRemoved);
     }
 
-    private FairQueue(Timers timers, int quantum, long headStartMillis, @Nullable Consumer<T> onRemoved) {
+    private FairQueue(Timers timers, int quantum, long headStartMillis, Consumer<T> onRemoved) {
         this.timers = timers;
         this.quantum = quantum;
         this.headStartMillis = headStartMillis;
@@ -62,7 +58,7 @@ public final class FairQueue<T> {
      * that have waited for at most {@code headStartMillis} longer than it has.
      */
     public static <T> FairQueue<T> withAging(Timers timers, int quantum, long headStartMillis) {
-        return new FairQueue<>(timers, quantum, headStartMillis, null);
+        return new FairQueue<>(timers, quantum, headStartMillis, _ -> {});
     }
 
     /**
@@ -76,36 +72,27 @@ public final class FairQueue<T> {
         flow.listed = true;
         flow.deficit = quantum;
         flow.listedAt = timers.now();
-        if (lastNew == null) firstNew = flow;
-        else lastNew.behind = flow;
-        lastNew = flow;
-    }
-
-    /** Whether no flow is listed, not even an idle one. */
-    public boolean isEmpty() {
-        return firstNew == null && firstOld == null;
+        newFlows.add(flow);
     }
 
     /** The active flow whose turn it is. */
     public @Nullable Flow<T> next() {
-        while (true) {
-            boolean isNew =
-                    firstNew != null && (firstOld == null || firstNew.listedAt - firstOld.listedAt <= headStartMillis);
-            Flow<T> flow = isNew ? firstNew : firstOld;
-            if (flow == null) return null;
+        while (!newFlows.isEmpty() || !oldFlows.isEmpty()) {
+            boolean isNew = !newFlows.isEmpty()
+                    && (oldFlows.isEmpty()
+                            || newFlows.element().listedAt - oldFlows.element().listedAt <= headStartMillis);
+            ArrayDeque<Flow<T>> list = isNew ? newFlows : oldFlows;
+            Flow<T> flow = list.element();
             assert flow.listed;
             if (flow.active && flow.deficit > 0) return flow;
-            if (isNew) firstNew = flow.behind;
-            else firstOld = flow.behind;
-            if (firstNew == null) lastNew = null;
-            if (firstOld == null) lastOld = null;
-            flow.behind = null;
+            list.remove();
             if (flow.deficit <= 0) flow.deficit += quantum;
-            flow.listed = flow.active || (isNew && firstOld != null);
+            flow.listed = flow.active || (isNew && !oldFlows.isEmpty());
             flow.listedAt = timers.now();
-            if (flow.listed) addOld(flow);
-            else if (onRemoved != null) onRemoved.accept(flow.owner);
+            if (flow.listed) oldFlows.add(flow);
+            else onRemoved.accept(flow.owner);
         }
+        return null;
     }
 
     public void onSent(Flow<T> flow, int bytes) {
@@ -115,26 +102,17 @@ public final class FairQueue<T> {
 
     /** Estimates the length of a round as the time for which the next flows have been waiting. */
     public long roundMillis() {
-        return Math.max(waitOfFirst(firstNew), waitOfFirst(firstOld));
+        return Math.max(waitOfFirst(newFlows), waitOfFirst(oldFlows));
     }
 
     /** Forgets every flow. None of them may be used again. */
     public void clear() {
-        firstNew = null;
-        lastNew = null;
-        firstOld = null;
-        lastOld = null;
+        newFlows.clear();
+        oldFlows.clear();
     }
 
-    private void addOld(Flow<T> flow) {
-        if (lastOld == null) firstOld = flow;
-        else lastOld.behind = flow;
-        lastOld = flow;
-    }
-
-    private long waitOfFirst(@Nullable Flow<T> first) {
-        for (Flow<T> flow = first; flow != null; flow = flow.behind)
-            if (flow.active) return timers.now() - flow.waitingSince;
+    private long waitOfFirst(ArrayDeque<Flow<T>> list) {
+        for (Flow<T> flow : list) if (flow.active) return timers.now() - flow.waitingSince;
         return 0;
     }
 }

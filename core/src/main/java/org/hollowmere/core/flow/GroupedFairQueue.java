@@ -29,10 +29,6 @@ public final class GroupedFairQueue<T> {
         public Member(T owner) {
             this.owner = owner;
         }
-
-        public boolean isActive() {
-            return group != null;
-        }
     }
 
     private final FairQueue<Group<T>> groups;
@@ -44,10 +40,7 @@ public final class GroupedFairQueue<T> {
 
     /** Makes the member wait for a turn in this group, or for none if that is null. */
     public void place(Member<T> member, @Nullable Group<T> group) {
-        if (member.group != group) move(member, group);
-    }
-
-    private void move(Member<T> member, @Nullable Group<T> group) {
+        if (member.group == group) return;
         if (member.group != null) leave(member, member.group);
         member.group = group;
         if (group != null) join(member, group);
@@ -55,10 +48,6 @@ public final class GroupedFairQueue<T> {
 
     /** The member whose turn it is. */
     public @Nullable T next() {
-        return groups.isEmpty() ? null : nextListed();
-    }
-
-    private @Nullable T nextListed() {
         FairQueue.Flow<Group<T>> flow = groups.next();
         Member<T> first = flow == null ? null : flow.owner().first;
         return first == null ? null : first.owner;
