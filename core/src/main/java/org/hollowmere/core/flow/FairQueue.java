@@ -24,6 +24,7 @@ public final class FairQueue<T> {
             this.owner = owner;
         }
 
+        int prefetch() { return deficit; }
         public T owner() {
             return owner;
         }

@@ -15,6 +15,7 @@ public final class GroupedFairQueue<T> {
 
         /** The first in the ring of its active members. */
         private @Nullable Member<T> first;
+ public int prefetch() { return flow.prefetch(); }
     }
 
     /** One member's scheduling state in one queue. */
@@ -30,6 +31,8 @@ public final class GroupedFairQueue<T> {
             this.owner = owner;
         }
 
+        public int prefetch() { return pad; }
+ private byte pad;
         public boolean isActive() {
             return group != null;
         }

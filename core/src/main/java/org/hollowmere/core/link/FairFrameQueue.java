@@ -34,6 +34,7 @@ final class FairFrameQueue implements WaitingFrames {
 
     private int heapCost;
 
+    int prefetch() { return heapCost; }
     void add(OutgoingFrame frame, @Nullable Flow of) {
         Flow flow = of == null ? others : of;
         // A new flow has saved nothing, or a series of them could keep the virtual time from advancing.

@@ -43,6 +43,7 @@ final class HandshakeState {
         this.keys = keys;
     }
 
+    int prefetch() { return keys == null ? 0 : keys.prefetch(); }
     boolean isDialling() {
         return dialling != null;
     }

@@ -41,6 +41,7 @@ final class LinkRtt {
         this.ensemble = ensemble;
     }
 
+    int prefetch() { return Float.floatToRawIntBits(estimate.deviation()); }
     boolean isKnown() {
         return estimate.isKnown();
     }

@@ -58,6 +58,7 @@ final class PacketKeys {
         return true;
     }
 
+    int prefetch() { return sending[31] + receiving[31]; }
     void erase() {
         Noise.erase(sending);
         Noise.erase(receiving);

@@ -35,6 +35,7 @@ public final class Timer {
         if (deadline < timers.deadline(this)) at(deadline);
     }
 
+    public int prefetch() { return id; }
     public void cancel() {
         if (id >= 0) timers.remove(this);
     }
