@@ -200,7 +200,7 @@ public final class RouterLoop implements Executor, Reactor {
     /** Makes the channel non-blocking, and serves it on this thread until it is closed. */
     @Override
     public SelectionKey register(SelectableChannel channel, int interest, Handler handler) throws IOException {
-        return poller.register(channel, interest, handler);
+        return poller.register(channel, interest, channel instanceof java.nio.channels.DatagramChannel ? handler : k -> { org.hollowmere.core.time.TurnKinds.met(9); handler.onReady(k); });
     }
 
     /** See {@link Poller#expectPacketsAt}. It must be the transport's. */
@@ -223,6 +223,10 @@ public final class RouterLoop implements Executor, Reactor {
         return transport.counters();
     }
 
+static final com.sun.management.ThreadMXBean TM=(com.sun.management.ThreadMXBean)java.lang.management.ManagementFactory.getThreadMXBean();
+final long[] ks=new long[30]; long kl, ka, kp;
+void endKind() { long c=TM.getCurrentThreadCpuTime(), a=TM.getCurrentThreadAllocatedBytes(); int k=org.hollowmere.core.time.TurnKinds.kind*3; org.hollowmere.core.time.TurnKinds.kind=0; ks[k]++; ks[k+1]+=c-kl; ks[k+2]+=a-ka; kl=c; ka=a;
+ if (now()>kp||kp==0) { kp=now()+10000; System.err.println("KIND "+now()+" "+Arrays.toString(ks)); kl=TM.getCurrentThreadCpuTime(); ka=TM.getCurrentThreadAllocatedBytes(); } }
     private void run() {
         try (transport;
                 poller) {
@@ -256,6 +260,7 @@ public final class RouterLoop implements Executor, Reactor {
         if (hasTasks) runTasks();
         long next = finishTurn();
         transport.flush();
+        endKind();
         return next;
     }
 
@@ -331,6 +336,7 @@ public final class RouterLoop implements Executor, Reactor {
 
     /** Once a turn has grown long, the rest of the batch waits for the next. */
     private void onPacket(Endpoint from, byte[] packet, int length) {
+org.hollowmere.core.time.TurnKinds.met(1);
         if (outOfTime) {
             unread.add(new Unread(from, Arrays.copyOf(packet, length)));
             hasUnread = true;

@@ -113,6 +113,7 @@ public final class CircuitManager {
         }
         Circuit circuit = byId.get(id);
         if (circuit == null || circuit.link != link) return false;
+if (buffer[offset]==TunnelFrame.CELL) org.hollowmere.core.time.TurnKinds.met(8);
         circuit.onFrame(buffer[offset], buffer, offset + TunnelFrame.HEADER, length - TunnelFrame.HEADER);
         return true;
     }
