@@ -34,6 +34,10 @@ final class AckTracker {
     /** Packets that are closer together than this are likely to share an ack. */
     private static final int MIN_LONE_GAP_MILLIS = 100;
 
+    private static final int AT_ONCE = Integer.getInteger("x.atOnce", 0);
+    private static final int BURST = Integer.getInteger("x.burst", 0);
+    private int inBurst;
+
     private final ReplayWindow packets = new ReplayWindow(WINDOW);
     private final FrameFilter frames = new FrameFilter();
 
@@ -69,6 +73,7 @@ final class AckTracker {
 
     /** Whether the next ack may be marked {@link Deferrable}, because its receiver need not act on it at once. */
     boolean isDeferrable() {
+        if (BURST > 0) return !pinged && !frames.hasGap() && (unreported <= MAX_DEFERRABLE_PACKETS || inBurst <= BURST);
         return !isUrgent() && unreported <= MAX_DEFERRABLE_PACKETS && !frames.hasGap();
     }
 
@@ -97,6 +102,10 @@ final class AckTracker {
      */
     boolean arrivesAlone(int size, long now) {
         boolean alone = size <= MAX_LONE_SIZE && now > arrivedAt + MIN_LONE_GAP_MILLIS;
+        boolean first = now > arrivedAt + MIN_LONE_GAP_MILLIS;
+        inBurst = first ? 1 : Math.min(inBurst + 1, 1000);
+        if (AT_ONCE == 1) alone = size <= MAX_LONE_SIZE && inBurst <= 8;
+        if (AT_ONCE == 2) alone = first || (size <= MAX_LONE_SIZE && inBurst <= 8);
         arrivedAt = now;
         return alone;
     }

@@ -10,7 +10,7 @@ import org.hollowmere.core.time.Timers;
  */
 final class DelayedAcks {
     /** Long enough for the rest of a burst to arrive, and share the ack. */
-    private static final int MIN_DELAY_MILLIS = 8;
+    private static final int MIN_DELAY_MILLIS = Integer.getInteger("x.minAck", 8);
 
     private final Timers timers;
     private final ArrayDeque<LinkEnd> pending = new ArrayDeque<>();
