@@ -28,6 +28,9 @@ final class AckTracker {
     /** Half of the smallest window. A sender with more in flight may be waiting for room. */
     private static final int MAX_DEFERRABLE_PACKETS = 2;
 
+    /** A sender seldom fills its window with so few packets on a link that was idle. They are one message, or a few. */
+    private static final int MAX_DEFERRABLE_BURST = 8;
+
     /** The cells of a long message are larger than this, apart from the last. */
     private static final int MAX_LONE_SIZE = Packets.MAX_SIZE * 3 / 4;
 
@@ -44,6 +47,10 @@ final class AckTracker {
     private long arrivedAt = Long.MIN_VALUE;
     private long oldestUnreported;
     private int unreported;
+    /** The packets since the link was last idle, counted to one beyond {@link #MAX_DEFERRABLE_BURST}. */
+    private int inBurst;
+
+    private static final int AT_ONCE = Integer.getInteger("x.atOnce", 0);
     private int copiesLeft;
     private boolean pinged;
     private boolean outOfOrder;
@@ -69,7 +76,13 @@ final class AckTracker {
 
     /** Whether the next ack may be marked {@link Deferrable}, because its receiver need not act on it at once. */
     boolean isDeferrable() {
-        return !isUrgent() && unreported <= MAX_DEFERRABLE_PACKETS && !frames.hasGap();
+        if (pinged || frames.hasGap()) return false;
+        return unreported <= MAX_DEFERRABLE_PACKETS || inBurst <= MAX_DEFERRABLE_BURST;
+    }
+
+    /** Whether it has yet to acknowledge a packet that closely followed another. Their sender may be waiting for credit. */
+    boolean isInBurst() {
+        return unreported > 0 && inBurst > 1;
     }
 
     /** Whether so many packets are unacknowledged that some could leave the window before the turn ends. */
@@ -96,9 +109,11 @@ final class AckTracker {
      * seldom follows, so delaying its ack would only cost a wake-up (like Linux TCP's quick acks).
      */
     boolean arrivesAlone(int size, long now) {
-        boolean alone = size <= MAX_LONE_SIZE && now > arrivedAt + MIN_LONE_GAP_MILLIS;
+        boolean wasIdle = now > arrivedAt + MIN_LONE_GAP_MILLIS;
+        inBurst = wasIdle ? 1 : Math.min(inBurst, MAX_DEFERRABLE_BURST) + 1;
         arrivedAt = now;
-        return alone;
+        if (AT_ONCE > 0) return inBurst <= AT_ONCE;
+        return wasIdle && size <= MAX_LONE_SIZE;
     }
 
     boolean hasAck() {

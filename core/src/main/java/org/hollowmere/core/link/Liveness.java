@@ -114,11 +114,19 @@ final class Liveness {
     int onProbed(boolean late, boolean othersAnswer, int allowed, long now) {
         boolean backsOff = isSuspect() && silentProbes > 0 && othersAnswer && !lossy;
         if (late) weight = SLOW_PROBE_WEIGHT;
-        else weight = backsOff ? Math.clamp(allowed - silentProbes, 1, SLOW_PROBE_WEIGHT) : 1;
-        probedAt = now;
+        else weight = backsOff ? Math.clamp(allowed - silentProbes, 1, org.hollowmere.core.time.X.on("sparse") ? Math.max(SLOW_PROBE_WEIGHT, silentProbes) : SLOW_PROBE_WEIGHT) : 1;
+        probedAt = Math.max(now, probes > 0 ? earlyFor : now);
+        earlyFor = 0;
         probes++;
         silentProbes += weight;
         return weight - 1;
+    }
+
+    long earlyFor;
+
+    /** How much sooner the next probe may leave, in a turn that happens anyway. */
+    int earlyMillis(boolean proven, boolean held) {
+        return org.hollowmere.core.time.X.on("early") && isSuspect() && !hasFailed(proven, held) ? MAX_PROBE_GAP_MILLIS / 2 * weight : 0;
     }
 
     boolean isSuspect() {

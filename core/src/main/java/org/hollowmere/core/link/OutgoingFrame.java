@@ -25,6 +25,9 @@ final class OutgoingFrame {
     /** An ack has named a later packet, and not this one. */
     boolean overtaken;
 
+    /** Nobody waits for it. Once it has been sent, that its packet was {@link Deferrable}. */
+    boolean unhurried;
+
     /** It is charged to the memory for signals. */
     boolean forced;
 

@@ -25,7 +25,8 @@ record TransportWriter(
         long number = queue.takePacketNumber();
         byte[] packet = context.uplink().packet();
         int start = handshake.writeHandshake(packet);
-        boolean deferrable = flags == 0 && start == 0 && acks.isDeferrable();
+        boolean mayWait = least == null ? flags == 0 : flags == Packets.CLOCK && queue.isUnhurried() && !acks.isInBurst();
+        boolean deferrable = mayWait && start == 0 && acks.isDeferrable();
         packet[start] = (byte)
                 (Packets.TRANSPORT | (dialler ? Packets.FROM_DIALLER : 0) | (deferrable ? Packets.DEFERRABLE : 0));
         Bytes.putI64(packet, start + Packets.ID_AT, id);
@@ -44,7 +45,7 @@ record TransportWriter(
             Bytes.putI64(packet, at, token);
             at += Long.BYTES;
         }
-        if (least != null) at = queue.fill(packet, at, number, least, now);
+        if (least != null) at = queue.fill(packet, at, number, least, deferrable, now);
         if ((flags & Packets.PADDING) != 0) {
             Arrays.fill(packet, at, Packets.MAX_SIZE - Crypto.TAG, (byte) 0);
             at = Packets.MAX_SIZE - Crypto.TAG;

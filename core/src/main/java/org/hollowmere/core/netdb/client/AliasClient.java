@@ -66,8 +66,8 @@ public final class AliasClient implements Aliases {
     }
 
     /** See {@link Publisher.Listener#onRenewals}. */
-    public void onRenewals(int outboundTurn, boolean repeated) {
-        if (publisher != null) publisher.onRenewals(outboundTurn, repeated);
+    public void onRenewals(int outboundTurn, boolean toAll) {
+        if (publisher != null) publisher.onRenewals(outboundTurn, toAll);
     }
 
     public void onNack(long target, Nack nack) {

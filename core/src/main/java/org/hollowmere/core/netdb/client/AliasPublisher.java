@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps one alias stored. An alias never changes, so a replica that has acknowledged it is taken to hold it. But a
  * floodfill that restarts forgets it, and most must have it again before their warm-up ends.
  *
- * <p>So every second round of the lease set's renewals <i>checks</i> two holders, in the same cell: it stores the alias
+ * <p>So each time that all replicas of the lease set have been renewed, a round <i>checks</i> two holders, in the same cell: it stores the alias
  * there again, and asks for no reply. If they had it, readers find it there, whatever the others say. If one lacked it
  * or is dead, a NACK comes, and the alias is stored everywhere anew. Without such rounds, it is stored anew each time.
  */
@@ -74,9 +74,9 @@ final class AliasPublisher {
         retry = env.timers().timer(this::storeWhereMissing);
     }
 
-    /** A round of renewals is leaving through the tunnel whose turn that is. It may repeat one that was lost. */
-    void onRenewals(int outboundTurn, boolean repeated) {
-        if (days.isEmpty() || (env.now() < checkDueAt && !repeated)) return;
+    /** A round of renewals is leaving through the tunnel whose turn that is. */
+    void onRenewals(int outboundTurn, boolean toAll) {
+        if (days.isEmpty() || (env.now() < checkDueAt && !toAll)) return;
         startPeriod();
         for (Day day : days.values()) day.check(outboundTurn);
         if (!retry.isSet()) storeWhereMissing();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Renewals that leave out what a replica knows from the owner's last {@link RequestEnvelope}: the key agreement, the
- * blinded key and the version. A round of them fits a cell of the middle size.
+ * blinded key and the version. A round of them fits one cell.
  *
  * <p>The name of one is a <i>handle</i>, by which the replica finds this state, and the masked second of its signature.
  * It is also the nonce, so no second may be used twice.

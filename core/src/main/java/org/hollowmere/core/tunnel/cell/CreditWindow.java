@@ -17,6 +17,9 @@ public final class CreditWindow {
     private static final long STANDING_MILLIS = 500;
     private static final int MIN_WINDOW = 3;
 
+    /** A sender that still has this much need not be woken for more. The acks of so many cells would wake it. */
+    private static final int AMPLE_CELLS = 16;
+
     /** Credit that is held back cannot be in flight, which on a long link would halve a large window's rate. */
     private static final int MAX_CELLS_PER_CREDIT = 64;
 
@@ -171,12 +174,15 @@ public final class CreditWindow {
     }
 
     private void grant(long newLimit) {
+        boolean mayWait = rateClass == RateClass.CHAT && newLimit > limit && limit - received >= AMPLE_CELLS;
         limit = newLimit;
         highestLimit = Math.max(highestLimit, limit);
-        link.signal(TunnelFrame.start(TunnelFrame.CREDIT, hopId)
+        byte[] frame = TunnelFrame.start(TunnelFrame.CREDIT, hopId)
                 .u32(++creditsSent)
                 .u32(limit)
-                .toBytes());
+                .toBytes();
+        if (mayWait) link.sendUnhurried(frame, Link.Priority.SIGNAL, null);
+        else link.signal(frame);
     }
 
     private void startPeriod() {

@@ -23,6 +23,15 @@ public record DeliveryInstruction(Contact to, long leaseId, byte[] bytes) {
     static final int STORE = 3;
     /** A small datagram for a stored lease. */
     static final int INDEXED = 4;
+    /** A short request with its floodfill, which the endpoint stores in the same table. */
+    static final int STORE_FLOODFILL = 5;
+    /**
+     * From here on, the first byte is the length of a request for a stored floodfill. No more of these fit a cell than of the
+     * shortest instructions with a contact.
+     */
+    static final int MIN_INDEXED_REQUEST = 48;
+
+    static final int MAX_INDEXED_REQUEST = 255;
 
     /** Reads the rest of an instruction that does not use the table of leases. */
     static DeliveryInstruction read(int kind, WireReader in) throws Malformed {
@@ -33,6 +42,10 @@ public record DeliveryInstruction(Contact to, long leaseId, byte[] bytes) {
         };
         checkLength(delivery.bytes.length);
         return delivery;
+    }
+
+    static DeliveryInstruction readRequest(WireReader in) throws Malformed {
+        return read(FLOODFILL, in);
     }
 
     public static void checkLength(int datagram) throws Malformed {

@@ -61,20 +61,21 @@ public final class InstructionDecoder {
         int instructions = 0;
         for (int kind; cell.remaining() > 0 && (kind = cell.u8()) != DeliveryInstruction.PADDING; instructions++) {
             switch (kind) {
-                case DeliveryInstruction.STORE -> store(cell, deliveries);
+                case DeliveryInstruction.STORE ->
+                    store(cell.u16(), new DeliveryInstruction(Contact.read(cell), cell.i64(), cell.bytes(CellFormat.SMALL_DATAGRAM)), deliveries);
+                case DeliveryInstruction.STORE_FLOODFILL -> store(cell.u16(), DeliveryInstruction.readRequest(cell), deliveries);
                 case DeliveryInstruction.INDEXED ->
                     resolve(cell.u16(), cell.bytes(CellFormat.SMALL_DATAGRAM), deliveries);
-                default -> deliveries.add(DeliveryInstruction.read(kind, cell));
+                default -> deliveries.add(kind < DeliveryInstruction.MIN_INDEXED_REQUEST ? DeliveryInstruction.read(kind, cell) : toStored(cell.u16(), cell.bytes(kind)));
             }
         }
         return new Decoded(deliveries, instructions);
     }
 
-    private void store(WireReader cell, List<DeliveryInstruction> deliveries) throws Malformed {
-        int index = cell.u16();
-        Contact gateway = Contact.read(cell);
-        long leaseId = cell.i64();
-        deliveries.add(new DeliveryInstruction(gateway, leaseId, cell.bytes(CellFormat.SMALL_DATAGRAM)));
+    private void store(int index, DeliveryInstruction first, List<DeliveryInstruction> deliveries) {
+        Contact gateway = first.to();
+        long leaseId = first.leaseId();
+        deliveries.add(first);
         for (Blocked each : blocked) {
             if (each.index == index) deliveries.add(new DeliveryInstruction(gateway, leaseId, each.datagram));
         }
@@ -89,14 +90,15 @@ public final class InstructionDecoder {
 
     private void resolve(int index, byte[] datagram, List<DeliveryInstruction> deliveries) throws Malformed {
         Entry entry = entryAt(index);
-        if (entry != null && entry.index == index) {
-            var lease = new WireReader(entry.lease);
-            deliveries.add(new DeliveryInstruction(Contact.read(lease), lease.i64(), datagram));
-        } else if (entry == null || entry.index < index) {
-            blocked.add(new Blocked(index, datagram));
-        } else {
-            throw new Malformed("no such lease");
-        }
+        if (entry == null || entry.index < index) blocked.add(new Blocked(index, datagram));
+        else deliveries.add(toStored(index, datagram));
+    }
+
+    private DeliveryInstruction toStored(int index, byte[] datagram) throws Malformed {
+        Entry entry = entryAt(index);
+        if (entry == null || entry.index != index) throw new Malformed("no such entry");
+        var lease = new WireReader(entry.lease);
+        return new DeliveryInstruction(Contact.read(lease), lease.i64(), datagram);
     }
 
     private @Nullable Entry entryAt(int index) {

@@ -50,6 +50,11 @@ public final class TunnelFrame {
         return new WireWriter().u8(type).i64(id);
     }
 
+    /** Whether it is a request that is too short to name a lease for a reply, such as most renewals. */
+    public static boolean expectsNoReply(byte[] frame) {
+        return frame[0] == POST && frame.length <= 1 + CellFormat.SMALL_DATAGRAM;
+    }
+
     public static byte[] bare(int type, long id) {
         return start(type, id).toBytes();
     }

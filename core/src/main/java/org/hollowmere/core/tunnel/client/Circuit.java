@@ -240,7 +240,7 @@ public final class Circuit {
         if (closed) return;
         closed = true;
         timeout.cancel();
-        link.signal(TunnelFrame.bare(TunnelFrame.CLOSE, id));
+        link.sendUnhurried(TunnelFrame.bare(TunnelFrame.CLOSE, id), Link.Priority.SIGNAL, null);
         link.release();
         eraseBuildSecrets();
         ciphers.forEach(HopCipher::erase);

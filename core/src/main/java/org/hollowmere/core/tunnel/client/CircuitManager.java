@@ -334,6 +334,10 @@ public final class CircuitManager {
                 * (silent.contains(relay.id()) ? PathSelector.Preference.LAST_RESORT : 1);
     }
 
+    boolean isSuspectedGuard(Contact guard) {
+        return all.stream().anyMatch(circuit -> circuit.link.isSuspected() && circuit.hops.getFirst().id().equals(guard.id()));
+    }
+
     void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result) {
         results.merge(result, 1L, Long::sum);
         circuit.guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT, circuit.hops);

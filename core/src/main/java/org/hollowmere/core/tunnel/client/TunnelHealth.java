@@ -61,6 +61,8 @@ final class TunnelHealth {
     private long queueDelay;
     private boolean stalled;
     private boolean echoWasRepeated;
+    private long stalledAt;
+    private boolean othersAnswered;
     private long echoSentAt;
     private long aliveAt;
     private long reportedAt = Long.MIN_VALUE;
@@ -73,7 +75,7 @@ final class TunnelHealth {
         this.tunnel = tunnel;
         this.echoTimeout = tunnel.pool.timeout(this::onEchoMissed);
 
-        this.stallTimeout = timers.timer(() -> tunnel.pool.onLongStall(tunnel));
+        this.stallTimeout = timers.timer(this::onStallTimeout);
         this.reportExpiry = timers.timer(() -> setQueueDelay(0));
         this.roundTrip = buildMillis;
     }
@@ -135,11 +137,23 @@ final class TunnelHealth {
         if (!echoTimeout.isSet()) sendEcho();
         if (stalled) return;
         setStalled(true);
-        stallTimeout.after(
-                tunnel.circuit.link.isSuspected()
+        stalledAt = timers.now();
+        othersAnswered = false;
+        if (org.hollowmere.core.time.X.on("quick") && !tunnel.circuit.link.isSuspected() && !tunnel.pool.hasSoundSibling(tunnel)) stallTimeout.after(0);
+        else stallTimeout.after(
+                tunnel.circuit.link.isSuspected() && !org.hollowmere.core.time.X.on("own")
                         ? MAX_OWN_STALL_MILLIS
                         : MAX_STALL_MILLIS + tunnel.pool.restsMillis());
         tunnel.pool.onStall(tunnel);
+    }
+
+    /** When our own line comes back, its links notice one by one. So others must have answered a while ago. */
+    private void onStallTimeout() {
+        long ownEndsAt = stalledAt + MAX_OWN_STALL_MILLIS;
+        if (org.hollowmere.core.time.X.on("own") && tunnel.circuit.link.isSuspected() && !othersAnswered && timers.now() < ownEndsAt) {
+            othersAnswered = tunnel.pool.hasAnyoneAnsweredSince(stalledAt);
+            stallTimeout.at(Math.min(ownEndsAt, timers.now() + MAX_STALL_MILLIS));
+        } else tunnel.pool.onLongStall(tunnel);
     }
 
     /** Sends an echo, unless the tunnel was seen to work a moment ago. */

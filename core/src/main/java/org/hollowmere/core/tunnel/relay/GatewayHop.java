@@ -159,9 +159,26 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
         if (sender.hasRoom()) relay.forward((_, _, _) -> emit(empty), empty, 0, 0);
     }
 
+    private record Taken(org.hollowmere.core.link.Link from, long reference, long at) {}
+
+    private final java.util.ArrayDeque<Taken> latest = new java.util.ArrayDeque<>(4);
+
+    void remember(org.hollowmere.core.link.Link from, long reference) {
+        if (!org.hollowmere.core.time.X.on("nack")) return;
+        latest.removeIf(taken -> taken.from == from);
+        if (latest.size() == 4) latest.remove();
+        latest.add(new Taken(from, reference, relay.timers().now()));
+    }
+
+    void warnLatestSenders() {
+        for (Taken taken : latest) if (taken.at > relay.timers().now() - 1500) relay.nack(taken.from, taken.reference, Nack.STALLED, 0);
+        latest.clear();
+    }
+
     @Override
     void onStalledInward() {
         stalledUntil = relay.timers().now() + STALLED_FOR_MILLIS;
+        warnLatestSenders();
     }
 
     @Override

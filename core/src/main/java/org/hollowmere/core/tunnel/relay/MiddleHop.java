@@ -194,7 +194,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
         answer(new BuildReply.NextUnreachable(), new byte[BuildReply.SIZE]);
         sender.close();
         window.close();
-        far.signal(TunnelFrame.bare(TunnelFrame.CLOSE, farId));
+        far.sendUnhurried(TunnelFrame.bare(TunnelFrame.CLOSE, farId), Link.Priority.SIGNAL, null);
         if (terms.inbound()) far.release();
         else far.releaseQuietHold();
     }

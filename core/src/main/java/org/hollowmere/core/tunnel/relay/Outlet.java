@@ -8,6 +8,7 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.CellSender;
 import org.hollowmere.core.tunnel.cell.Nack;
+import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,7 +127,8 @@ final class Outlet {
             }
             Datagram next = waiting.remove();
             onLink.add(next.cell);
-            key.link.send(next.frame, 0, next.frame.length, key.priority, departures);
+            if (TunnelFrame.expectsNoReply(next.frame)) key.link.sendUnhurried(next.frame, key.priority, departures);
+            else key.link.send(next.frame, 0, next.frame.length, key.priority, departures);
             hop.onSent();
             hop.onWaiting(-1, -next.heapBytes());
         }

@@ -132,7 +132,7 @@ public final class MembershipGossip {
 
     public void onNeighbourLost(Endpoint neighbour) {
         lostNeighbours.put(table.subnet(neighbour), true);
-        if (lostNeighbours.isFull()) suspectTable();
+        if (lostNeighbours.isFull()) suspectTable(table.isSmall() || !org.hollowmere.core.time.X.on("audit"));
     }
 
     /** Called when a peer's question includes its own router info. */
@@ -140,13 +140,13 @@ public final class MembershipGossip {
         peers.onDialledBy(asker.contact());
         if (judge.isCaughtUp() || peers.isFounder()) judge.onAnnounced(asker);
         // A floodfill asks a relay only when it finds too few other floodfills.
-        if (asker.isFloodfill() && !localInfo.isFloodfill() && !table.holds(asker.contact())) suspectTable();
+        if (asker.isFloodfill() && !localInfo.isFloodfill() && !table.holds(asker.contact())) suspectTable(true);
     }
 
-    private void suspectTable() {
+    private void suspectTable(boolean audit) {
         if (!judge.isCaughtUp() || !suspicions.take()) return;
         if (isThrifty()) fetchLists(RelaySample.MIN_GROUPS_FOR_WIDE);
-        monitor.audit();
+        if (audit) monitor.audit();
         hurry(ALERT_INTERVAL_MILLIS, Math.min(interval, ALERT_INTERVAL_MILLIS));
     }
 
