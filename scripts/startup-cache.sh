@@ -25,7 +25,7 @@ make_cache() {
     echo "hollowmere: making the start-up cache (once), so that later starts are faster" >&2
     rm -f "${cache%/*}"/*.jsa
     "$root/daemon/jvm/make-cache" "${cache%/*}" "$JAVA_HOME/bin/java" "@$root/daemon/jvm/router.options" \
-        "${properties[@]}" -cp "$daemon_classpath" >"$cache.log" 2>&1 || rm -f "$cache"
+        "${properties[@]}" -cp "$router_classpath" >"$cache.log" 2>&1 || rm -f "$cache"
     cache_inputs >"$cache.inputs"
 }
 

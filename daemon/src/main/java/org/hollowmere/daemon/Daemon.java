@@ -129,7 +129,7 @@ public final class Daemon implements AutoCloseable {
     /** For the one router of this process, which is kept apart from the user's other routers. */
     public static Daemon startAsProcess(Settings settings) throws Problem {
         return start(settings, Harness.NONE, Runtime.getRuntime().maxMemory(), true)
-                .trimmingTheHeap();
+                .tuningTheJvm();
     }
 
     /** For a router inside an application, whose heap and collector are not the router's to manage. */
@@ -139,7 +139,7 @@ public final class Daemon implements AutoCloseable {
 
     /** Returns with every socket open and the router's thread running; joining the network takes a little longer. */
     public static Daemon start(Settings settings, Harness harness) throws Problem {
-        return start(settings, harness, Runtime.getRuntime().maxMemory(), false).trimmingTheHeap();
+        return start(settings, harness, Runtime.getRuntime().maxMemory(), false).tuningTheJvm();
     }
 
     private static Daemon start(Settings settings, Harness harness, long memoryBytes, boolean keptApart)
@@ -160,8 +160,9 @@ public final class Daemon implements AutoCloseable {
         }
     }
 
-    private Daemon trimmingTheHeap() {
+    private Daemon tuningTheJvm() {
         loop.execute(() -> new HeapTrimmer(loop, Runtime.getRuntime()::totalMemory, System::gc).start());
+        loop.execute(() -> HugeCodePages.start(loop, Worker.sideBySide("huge-pages", loop)));
         return this;
     }
 

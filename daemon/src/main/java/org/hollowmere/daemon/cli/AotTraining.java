@@ -59,19 +59,29 @@ public final class AotTraining {
         Main.run("card", "--data", data, "--listen", "127.0.0.1:1");
         Main.run("status", "--data", data);
 
-        try (Client receiver = Client.connect(network.routers().getLast().data());
-                Client sender = Client.connect(Path.of(data))) {
-            String address = receiver.openOneCopyMailbox("receiver");
+        Path far = network.routers().getLast().data();
+        try (Client sender = Client.connect(Path.of(data));
+                Client receiver = Client.connect(far);
+                Client reader = Client.connect(far)) {
+            var opened = receiver.request("open", "name", "receiver");
+            String mailbox = reader.openOneCopyMailbox("reader");
             sender.openThrowaway();
-            Client.await(sender.send("stream", address, new byte[20_000]));
+            exchange(sender, Client.await(opened).text("address"), receiver);
+            exchange(sender, mailbox, reader);
+            Main.run("ping", "--data", data, mailbox);
+        }
+        trainBridge();
+    }
+
+    private static void exchange(Client sender, String address, Client receiver) throws IOException {
+        for (int length : List.of(100, 20_000)) {
+            Client.await(sender.send(address, address, new byte[length]));
             for (Event event = receiver.poll(TIMEOUT); event != null; event = receiver.poll(TIMEOUT)) {
                 if (!(event instanceof Event.Message message)) continue;
                 Client.await(receiver.ack(message));
                 break;
             }
-            Main.run("ping", "--data", data, address);
         }
-        trainBridge();
     }
 
     /** The bridge speaks no TLS, so the first card fails, having loaded most of that. */

@@ -65,6 +65,12 @@ public final class Main {
               bench    Run a scenario on real processes, and check every promise.
               lab      The lab's other tools.""";
 
+    static {
+        // Picocli would open every jar to look for Groovy, and load SQL's and dates' classes for converters.
+        System.setProperty("picocli.disable.closures", "true");
+        System.setProperty("picocli.converters.excludes", "java.(sql|time).*");
+    }
+
     private Main() {}
 
     public static void main(String[] arguments) {

@@ -89,6 +89,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--jvm", paramLabel = "OPTION", description = "A further option for the routers' JVMs.")
     private List<String> jvmOptions = new ArrayList<>();
 
+    @Option(names = "--trace", description = "Record every datagram and notice, for `lab why`.")
+    private boolean trace;
+
     @ArgGroup(exclusive = false, heading = "%nOn several machines; `lab merge` then joins their histories:%n")
     private @Nullable ManyHosts many;
 
@@ -104,6 +107,7 @@ public final class BenchCommand implements Callable<Integer> {
         if (plan.scenario().traffic().hotSlots() > 1) throw usage("Only sim takes traffic.hot_slots");
         if (plan.scenario().bursts().stream().anyMatch(burst -> burst.readMillis() > 0))
             throw usage("Only sim takes a burst's read_ms");
+        if (trace) jvmOptions.add("-D" + BenchHarness.TRACE + "=true");
         Files.createDirectories(out);
         return many == null ? runAlone(plan) : runShare(plan, many);
     }

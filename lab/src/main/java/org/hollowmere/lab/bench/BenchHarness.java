@@ -29,6 +29,9 @@ final class BenchHarness implements Harness {
     /** In a router's directory: the floodfills that hold its hot destination, one number to a line. */
     static final String HOT_REPLICAS = "hot-homes";
 
+    /** The system property that puts every datagram and notice into the history. */
+    static final String TRACE = "bench.trace";
+
     /** A process that is killed loses no more of its history than this. */
     private static final long FLUSH_EVERY_MILLIS = 1_000;
 
@@ -58,6 +61,7 @@ final class BenchHarness implements Harness {
                 sharedState.timebase(),
                 sharedState.get(SharedScenarioState.Setting.TRAFFIC_MILLIS),
                 byzantine == null ? honest : byzantine);
+        if (Boolean.getBoolean(TRACE)) recorder.trace();
     }
 
     @Override

@@ -46,7 +46,7 @@ final class HostRun {
         History.clear(share.out());
         Disks.remove(share.scratch());
         PrivateFiles.createDirectories(share.scratch());
-        launcher.train(new Disks(share, new NetworkConditions(share, addresses).sharedState()));
+        launcher.prepare();
     }
 
     /** Returns the routers that crashed. */

@@ -10,6 +10,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -62,7 +63,12 @@ final class Linux {
 
     /** Has the kernel kill this process, even if it is frozen, when the thread that started it is gone. */
     static void dieWithParent() {
-        call("prctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG), PR_SET_PDEATHSIG, (long) SIGKILL);
+        MethodHandle prctl = function("prctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG));
+        try { // Every router does this, and an inexact call would add 30 ms to its start.
+            int _ = (int) prctl.invokeExact(PR_SET_PDEATHSIG, (long) SIGKILL);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call prctl", e);
+        }
     }
 
     static long cpuMillis(long pid) throws IOException {
@@ -78,14 +84,17 @@ final class Linux {
         throw new IOException("process " + pid + " has no memory");
     }
 
-    @SuppressWarnings("restricted")
-    private static void call(String function, FunctionDescriptor signature, Object... arguments) {
-        Linker linker = Linker.nativeLinker();
+    private static void call(String name, FunctionDescriptor signature, Object... arguments) {
         try {
-            linker.downcallHandle(linker.defaultLookup().findOrThrow(function), signature)
-                    .invokeWithArguments(arguments);
+            function(name, signature).invokeWithArguments(arguments);
         } catch (Throwable e) {
-            throw new IllegalStateException("cannot call " + function, e);
+            throw new IllegalStateException("cannot call " + name, e);
         }
+    }
+
+    @SuppressWarnings("restricted")
+    private static MethodHandle function(String name, FunctionDescriptor signature) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
     }
 }

@@ -97,7 +97,7 @@ public final class LiveNetwork implements AutoCloseable {
 
     /** Returns when all have joined, and the scenario's warm-up has passed. */
     public void start(List<PlannedRouter> routers) throws IOException, InterruptedException, Problem {
-        launcher.train(disks);
+        launcher.prepare();
         for (PlannedRouter router : routers.stream()
                 .sorted(Comparator.comparingLong(PlannedRouter::startsAt))
                 .toList()) {

@@ -46,7 +46,7 @@ public final class WhyCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(paramLabel = "DIR", description = "The output directory of a `sim --trace`.")
+    @Parameters(paramLabel = "DIR", description = "The output directory of a `sim` or `bench` with `--trace`.")
     private Path directory;
 
     @Option(
@@ -74,7 +74,7 @@ public final class WhyCommand implements Callable<Integer> {
         var trace = new Trace(
                 checker, new Plan(ScenarioReader.parse(history.run().scenario().toString(), Map.of())));
         if (trace.isEmpty())
-            throw new ParameterException(spec.commandLine(), "This run has no trace. Repeat it with `sim --trace`.");
+            throw new ParameterException(spec.commandLine(), "This run has no trace. Repeat it with `--trace`.");
 
         List<Wait> all = waits(history, checker.timeline());
         List<Diagnosis> slow = slowest(all).stream()
