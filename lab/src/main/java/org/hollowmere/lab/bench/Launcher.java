@@ -45,6 +45,9 @@ final class Launcher {
             if (name.startsWith("hollowmere.")) command.add("-D" + name + "=" + System.getProperty(name));
         }
         command.addAll(extraOptions);
+        if (Boolean.getBoolean("mix")) { String[] v = System.getenv("MIX").split("\\|"); command.addAll(List.of(v[router % v.length].trim().split(" +"))); } // XXX
+        if (System.getenv("PROFILE") != null && router % 7 == 0 && java.nio.file.Files.exists(home.resolve(Disks.LOG))) command.add(System.getenv("PROFILE")); // XXX
+        if (System.getenv("PROFILE") != null && router % 100 == 71) command.add("-Xlog:class+load:file=/tmp/s/cl/%p"); // XXX
         command.add(main.getName());
         command.addAll(
                 List.of(share.sharedState().toString(), String.valueOf(router), home.toString(), out.toString()));
