@@ -16,6 +16,7 @@ Written by `scripts/journal-index`.
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
+- [Long connections crawl for minutes after a lasting overload](long-connections-crawl-in-overload.md)
 - [A narrow line may refuse every live address of a long list](long-list-on-a-narrow-line.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [Bursts from several senders to one narrow downlink time out](many-senders-overfill-a-narrow-line.md)

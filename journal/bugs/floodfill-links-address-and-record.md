@@ -65,3 +65,5 @@ Before the change two cards had its link beside its record for the whole 15 s, a
 **`FORGET` erases links and backups, and not all of the heap.** The same reader found the four bytes of a site's address in the live heap of one card, beside its key, a minute after a restart with an empty disk. That may be chance, and was not traced.
 By reading, these keep an endpoint after `FORGET`, and `relay_records` lists none of them: `Delays` for a neighbour that was 350 ms late, `LinkTable.lastSilent` for the last that fell silent, and `answered` in `BackupStore` and `PeerListMirror` for one that fetched a backup.
 An `ExpiringMap` frees an entry only when it is next used, so those can last. Rate limits keep the subnet. The next step is to key them by a salted hash, or clear them at `FORGET`, and to search a heap for the address in a test.
+
+**A lead that was not traced.** With the draws of a draft for long messages (`536f22b1`), `sim --explore --ranges --seed 2000` had a floodfill hold a router's backup beside one of its records. That draft is from before the rule that passes over such floodfills.

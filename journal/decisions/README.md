@@ -40,6 +40,8 @@ Written by `scripts/journal-index`.
 - [Facts at hosts: listing them, room for them, and moves](facts-at-hosts.md)
 - [Fail-stop: a router that meets a bug exits](fail-stop.md)
 - [Transfers at the speed of the line](fast-transfers.md)
+- [Fewer wake-ups, and a shorter repair](fewer-wake-ups.md)
+- [The price of a turn: a flatter path](flat-path.md)
 - [Newsrooms of format 1 open in place](format-1.md)
 - [Fuzzing behind the cryptography](fuzzing.md)
 - [Work for openings](garlic-proof-of-work.md)

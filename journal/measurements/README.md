@@ -17,6 +17,7 @@ Written by `scripts/journal-index`.
 - [5,000 real routers with the full run's table](large-table-rehearsal.md)
 - [Mail a day after it became facts](mail-after-facts.md)
 - [The mailbox's search, before and after facts](mail-search-on-facts.md)
+- [Mail once its search judged the order across resends](mail-with-order-judged.md)
 - [A million devices, and 40,000 routers in the simulator](million.md)
 - [The newsroom's last search, and its last measurements](newsroom-last-search.md)
 - [Old against new on real processes](old-against-new.md)

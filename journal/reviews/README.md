@@ -3,6 +3,7 @@
 Written by `scripts/journal-index`.
 
 - [A newcomer looks for three places to change](a-newcomer-after-4498513b.md)
+- [Where a second newcomer would make three changes](a-second-newcomer.md)
 - [The review's attacks, repeated on the merged code](attacks-repeated.md)
 - [The audit's plans, changes and runs](audit-runs.md)
 - [The tests that changed after `4498513b`](changed-tests-after-4498513b.md)
@@ -44,6 +45,7 @@ Written by `scripts/journal-index`.
 - [Tests changed with the bridges' recovery and the routers' upkeep](changed-tests-upkeep.md)
 - [A second reading of the changes after `4aca819d`](changes-after-4aca819d.md)
 - [Every change until `179b17f6`](changes-until-179b17f6.md)
+- [The cheaper links, renewals and starts, used on real processes](cheaper-links-and-starts-on-real-processes.md)
 - [Does each rule of congestion control have a test?](congestion-rules-tested.md)
 - [The tests of the pages, defaults and input fail without their cures](cures-taken-out.md)
 - [A first reader](first-reader.md)
