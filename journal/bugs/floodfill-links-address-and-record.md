@@ -5,7 +5,7 @@
     Test: FloodfillRecordsTest (one is expected to fail), scenarios/regressions/holders-among-replicas.json
     Found by: a model that saw both in floodfills' memory at 4498513b, and another that looked for the link
 
-No key is now sent to a floodfill that has the router's address. It stays open for [a router that must dial a floodfill which still keeps its last record](#what-is-left).
+A router now sends no key to a floodfill that it knows to have its address. It stays open for [cases that the simulator still finds](#what-the-simulator-still-finds), and for [a router that must dial a floodfill which still keeps its last record](#what-is-left).
 
 ## The experiment
 
@@ -67,3 +67,15 @@ By reading, these keep an endpoint after `FORGET`, and `relay_records` lists non
 An `ExpiringMap` frees an entry only when it is next used, so those can last. Rate limits keep the subnet. The next step is to key them by a salted hash, or clear them at `FORGET`, and to search a heap for the address in a test.
 
 **A lead that was not traced.** With the draws of a draft for long messages (`536f22b1`), `sim --explore --ranges --seed 2000` had a floodfill hold a router's backup beside one of its records. That draft is from before the rule that passes over such floodfills.
+
+## What the simulator still finds
+
+One run of each, at 3ecd4871, with `--crypto stand-in`. None was traced, so the causes are guesses from the times.
+
+| run | what the judge found | likely cause |
+| --- | --- | --- |
+| `sim scenarios/outage.json --routers 40 --seed 9103 --set network.lines.2.role=unlisted` | 7 records given beside a backup, 42 s after a fifth of the routers came back with their disks | Only saved holders count as having a backup of the last run. A guard that had one, or a holder that was not yet saved, does not. `FormerNeighbours` would hear them, but runs only with no saved guards |
+| `sim scenarios/restart.json --routers 40 --seed 9101`, with the same `--set` | 4 given beside a link, 10 s after 45% had died and some had restarted | A link of the last run, or a dial for want of guards |
+| `sim --explore --unlisted --seed 920001`, 1 of 14 seeds | 1 given beside a link, 0.5 s after disks were lost | A renewal of the last run was still on its way when a card was dialled |
+
+**In the first, 2 of 25,886 messages also failed with `not_found`,** where none did before bb31d4ed. That may be a wrong answer, and may come from the fewer replicas of unlisted routers while the roles move. Trace it first.
