@@ -38,4 +38,5 @@ The first try simply deleted the check for originals. A full mailbox then refuse
 3. The reader was shown the original and then a message behind the resend, and acknowledged only the latter. Another connection may then get the rest of that stream before it gets the original again (seed 3700014, one in about 15,000, with no liar).
    Had the resend been the only copy, that ack would have covered it, so this repeat is one more than the sender's order asks for. The first rule was stricter than that, and was changed after this seed.
    To hold the stream back there too, every connection that begins behind an ack would have to list the skips again, which is a round trip more for each. The socket's page now states the limit.
+   A second reader agreed that this is no wrong answer: the first showing and each stream are in order, and no release has promised an order among the repeats of different streams.
 4. A resend that an earlier release confirmed without storing it. Nothing records its place.

@@ -100,6 +100,18 @@ With fewer than ten relays that are not floodfills, `tip`, `get` and `share` tak
 The returns no longer matter: their p99 is at most 2.2 s. By `lab why`, dead tunnels or leases caused 87% of the 412 waits over 2.5 s in the first 9922, and lost receipts half. The second had 162, mostly where both tunnels of one direction were dead.
 In the run of 4.7 s the routers rested most, with 43 wake-ups a second in place of 70. It was not traced.
 
+### Three new seeds
+
+At `cd45070c`, 1,000 routers on 32 cores, each seed once. All three met the aims, with no failed message and no broken promise.
+
+| seed | worst 10 s, p99 | slowest restart | cores busy: calm; storm | CPU that the host withheld |
+| --- | --- | --- | --- | --- |
+| 9941 | 2.23 s | 7.8 s | 52 to 55%; 83 to 88% | 202 s |
+| 9942 | 2.82 s | 9.1 s | 50 to 54%; 85 to 91% | 37 s |
+| 9943 | 2.46 s | 9.4 s | 47 to 50%; 85 to 89% | 36 s |
+
+Seed 9921 had missed with 4.66 s on nearly the same code, and was not run again. So four of five runs have passed. Their routers have users' start-up cache, which earlier storms lacked, and `3ecd4871` came after them.
+
 ## Next
 
 1. `tip` loads 824 classes that no cache holds, which takes about 0.25 s. The second cache could be trained on it, but a newsroom would double the training's time.

@@ -85,6 +85,8 @@ After the partition, the stacks of Asia's busy floodfills were 30% hashes for sh
 - Forwarding took 17% of a machine, and follows the packets. At 19.5 routers to a core, CPU and packets must both fall by a third, on machines whose hosts withhold little.
 - In the full run a returning machine has 9 floodfills, not 87, and would need about 460 of its 620 CPU-seconds for starts and joins. That is still too much beside the ordinary work.
 
+[Fewer wake-ups](../decisions/fewer-wake-ups.md) came after both rehearsals. In simulation they save 18% of the wake-ups and 8% of the packets.
+
 What is left to try, by its share of a return:
 
 1. A join's checks of the table. The subgroup is two thirds of each, and [that check stops an attack](../decisions/invalid-keys.md). A libsodium after 1.0.20 makes it in half the time. A router that has its disk could remember which router infos it has checked.

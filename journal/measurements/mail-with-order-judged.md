@@ -24,6 +24,6 @@ On four cores, with seed 7301.
 | `drops`: chat and sleep | 31431912 | kept, with 8,521 messages accepted |
 | `drops`: two, five and five-apart | 31431912 | incomplete, since they were given too little time for their faults. The last could not be judged |
 | `drops`: two, five, five-apart and expiry | 1a44e509 | kept, with 54,131 accepted, beside other tests. 446 failed explicitly, all in `two` |
-| The 28 scripts of earlier reviews for the store, operators and the chat | 1a44e509 | 24 had ended when this was written, and none showed its bug |
+| The 28 scripts of earlier reviews for the store, operators and the chat | 1a44e509 | None showed its bug |
 
 No run here lasts the hour after which picks are erased, so only a run's first sweep can have done that. Nobody else has spent an hour on this code.

@@ -27,3 +27,5 @@ So the script's own rule fails, and so does the last condition of [the rule prop
 **One lead was not followed.** A card that held a site's blinded key also had the four bytes of that site's IP address in its live heap. Four bytes can match by chance.
 
 Not tried: a hidden server's first start by `relay_records`, since under `--testnet` it relays. Nor `browse`, sleeping routers, a surge, starved cores, or more than 26 routers outside the harness.
+
+**A last round** at `2a8bcd4d` had 133,632 messages, 1,354 connections and 5,924 sends of mail. All promises held.
