@@ -22,7 +22,6 @@ Written by `scripts/journal-index`.
 - [Bursts from several senders to one narrow downlink time out](many-senders-overfill-a-narrow-line.md)
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
-- [An unlisted router's address can be called offline while it is online](online-address-is-not-found.md)
 - [An unlisted router waits for ten minutes if only its far ends are left](only-far-ends-are-left.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A burst on a very narrow line can still lose an accepted message to its deadline](rare-timeouts-on-the-narrowest-lines.md)
@@ -40,6 +39,7 @@ Written by `scripts/journal-index`.
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A source whose cards may all be far ends has no safe way](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
+- [An unlisted router's address can be called offline while it is online](unlisted-address-is-not-found.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Two programs that run at once can date each other's calls, where there is no keyring](witnesses-are-forgotten.md)
@@ -573,6 +573,7 @@ Written by `scripts/journal-index`.
 - [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
 - [One subnet could use up a router's signature checks](one-subnet-spends-all-checks.md)
 - [One wrong bit locked a whole desk, and a damaged backup was accepted](one-wrong-bit.md)
+- [Three more ways in which an address that was online was `not_found`](online-address-is-not-found.md)
 - [An only host was believed after 90 s, whatever its disk](only-host-believed.md)
 - [A newsroom with one host stays closed after a restart, until someone runs `publish`](only-host-waits-for-a-person.md)
 - [A host that began alone was believed with an empty disk](only-host-with-empty-disk.md)

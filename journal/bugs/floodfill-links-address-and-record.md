@@ -78,4 +78,4 @@ One run of each, at 3ecd4871, with `--crypto stand-in`. None was traced, so the 
 | `sim scenarios/restart.json --routers 40 --seed 9101`, with the same `--set` | 4 given beside a link, 10 s after 45% had died and some had restarted | A link of the last run, or a dial for want of guards |
 | `sim --explore --unlisted --seed 920001`, 1 of 14 seeds | 1 given beside a link, 0.5 s after disks were lost | A renewal of the last run was still on its way when a card was dialled |
 
-**In the first, 2 of 25,886 messages also failed with `not_found`,** where none did before bb31d4ed. That is [a wrong answer](online-address-is-not-found.md).
+**In the first, 2 of 25,886 messages also failed with `not_found`,** where none did before bb31d4ed. That is [a wrong answer](unlisted-address-is-not-found.md).

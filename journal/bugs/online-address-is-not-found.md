@@ -1,17 +1,20 @@
-# An unlisted router's address can be called offline while it is online
+# Three more ways in which an address that was online was `not_found`
 
-    Findings: new
-    Status: open
-    Test: UnlistedOutageTest.anAddressThatIsOnlineIsNeverCalledOffline, which is expected to fail
+    Findings: K39
+    Status: fixed
+    Test: FalseDenialTest, AliasTest, AliasStoreTest
+    Found by: a model reading the documents and the journal, at bac96f4a
 
-**How it shows.** `sim scenarios/outage.json --routers 40 --seed 9103 --set network.lines.2.role=unlisted --crypto stand-in` fails 2 of 25,886 messages with `not_found`, a second after a fifth of the routers' lines have narrowed.
-Their target was online and published. Both came of one lookup. The sender was told that they were not delivered, which is true, but the reason is false. The same seed failed none before `bb31d4ed`, whose draws differ.
+Each was shown in virtual time. The invitations were also run on real processes, where a first cure failed: it kept only the last one given and the last that had worked, and the revoked one was both.
 
-**What was traced.** Six of the eight nearest floodfills denied the record, which is a quorum. The other two had been asked twice, through narrowed relays, and had not answered when their time ran out, at 1.6 s.
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Of 400 lookups that began after an address was ready, 42 were denied, at a reader on a slow line | They joined a lookup whose denials were already on their way | A request that joined gets a new lookup in place of the denial |
+| After a revoked invitation, a good one's site was not found. Of two streams opened together with two invitations, both entered as the second reader | A destination had one invitation for each site, and read it when the lookup began | A stream or lookup keeps the invitation that it came with, and the cache is keyed by it. A bare address tries the last four given |
+| A `.b32.i2p` name whose slot strangers had filled was "not found" | A full slot counted as a denial | It is none, so the lookup times out. A floodfill that has just refused a slot is unsure. Denials of yesterday's slot are dropped at midnight, which has no test |
 
-**The likely cause.** A quorum of six rests on the owner's storing at three or more of the reader's nearest eight. Since [an unlisted router gives no record to a floodfill that may have its address](floodfill-links-address-and-record.md), it skips more of them.
-The reader allows for that only if it too thinks that some are holders of backups. This one thought that none were, so the two disagreed about the roles. Where the owner had stored its record was not read.
+Trying all of a destination's invitations for every request was simpler, but would let a revoked reader in under another's name.
 
-**A wrong guess.** The first was that the denials came from floodfills that the reader knew as holders. A rule that waited for the others in that case made the seed pass, but only by moving its draws: that lookup had no such denial. It was not kept.
+**Cost.** Among overlapping requests for an absent address, `not_found` takes up to two lookups. Whoever fills floodfills with aliases makes unknown names time out.
 
-**Next.** Read the owner's replicas at 190 s. Then make the search judge every `not_found` of a published address, with unlisted owners, before any rule is changed. Until it is settled, an unanswered replica in a small table should perhaps give `timeout`.
+[A partition](not-found-in-a-partition.md) and [the squatter's denial of service](squatted-name-leads-nowhere.md) remain.

@@ -14,7 +14,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("slow")
 class UnlistedOutageTest {
     @Test
-    @ExpectedToFail(value = "journal/bugs/online-address-is-not-found.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/unlisted-address-is-not-found.md", withExceptions = AssertionError.class)
     void anAddressThatIsOnlineIsNeverCalledOffline(@TempDir Path out) throws Exception {
         Plan plan = Scenarios.plan("outage", "routers=40", "seed=9103", "network.lines.2.role=unlisted");
 
