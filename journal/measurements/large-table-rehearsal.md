@@ -77,6 +77,13 @@ After the partition, the stacks of Asia's busy floodfills were 30% hashes for sh
 
 **The prediction** was right about forming and the survivors, and wrong about the restarts.
 
+## The third rehearsal
+
+At `b4609645`, which has [fewer wake-ups](../decisions/fewer-wake-ups.md), with the same seed, commands and faults. Calm and returning machines are profiled with `perf`, and by their routers' stacks.
+
+**The question:** why does a returning machine stay full after its routers have started? The second rehearsal gave only arithmetic, and no smaller network has the table that fills it.
+**The prediction:** calm machines are 62% busy. Returning ones stay full again. Once their routers have started, handshakes and repeated checks of the table take over half of their time.
+
 ## What this says of the full run
 
 **Its gates are not passed.** The rehearsal did not hold, and the busiest machine was at 81% while calm, where 55% is the limit.
