@@ -84,6 +84,31 @@ At `b4609645`, which has [fewer wake-ups](../decisions/fewer-wake-ups.md), with 
 **The question:** why does a returning machine stay full after its routers have started? The second rehearsal gave only arithmetic, and no smaller network has the table that fills it.
 **The prediction:** calm machines are 62% busy. Returning ones stay full again. Once their routers have started, handshakes and repeated checks of the table take over half of their time.
 
+**It failed as the second had,** for 53 core-hours. The machines lost power at 78, 96 and 114 s, and Asia was cut off from 208 to 268 s.
+
+| | second | third |
+| --- | --- | --- |
+| calm, measured from outside: the median machine, and the busiest | 70%, 81% | 61%, 73% |
+| calm: median wait; p99 of ten seconds | 0.9 to 1.2 s; 2.5 to 5.9 s | 0.9 to 1.2 s; 1.9 to 3.1 s |
+| unexcused failures before 180 s | about 58 | 0, with a p99 of up to 8.8 s |
+| restarts that missed their 45 s | 1,499 of 2,033 | **1,155 of 1,794** |
+| failed in all | 72,525 | **39,833** |
+| late outcomes or replies; violations of promise 5 | 943; 63 | 13; 10 |
+
+The hosts withheld 15 to 20% of the mean calm machine, and up to 53% of one. The returning machines were full until the traffic ended, and had every address ready 20 s later.
+
+| one sample of a returning machine | 40 s after its return | 130 s | 180 s |
+| --- | --- | --- | --- |
+| running stacks, without those that rest | 93 | 144 | 122 |
+| of which check router infos | 20 | **62** | 10 |
+| of which merge lists of relays | few | 9 | **30** |
+| of which answer handshakes | 9 | few | few |
+| the compiler, as a share of the machine | 14% | 12% | 12% |
+| libsodium, likewise | 23% | 27% | 14% |
+
+**The prediction** was right about the calm, and wrong about handshakes, which were a tenth at most. Checks of the table come first, and then the lists of relays, which nobody had suspected.
+While one of the five busiest addresses was down, requests to floodfills rose from 1,400 to 6,900 a second, although lookups did not rise.
+
 ## What this says of the full run
 
 **Its gates are not passed.** The rehearsal did not hold, and the busiest machine was at 81% while calm, where 55% is the limit.
