@@ -62,6 +62,7 @@ final class BenchHarness implements Harness {
                 sharedState.get(SharedScenarioState.Setting.TRAFFIC_MILLIS),
                 byzantine == null ? honest : byzantine);
         if (Boolean.getBoolean(TRACE)) recorder.trace();
+        else recorder.traceStreams((int) sharedState.get(SharedScenarioState.Setting.TRACED_PAIR_IN));
     }
 
     @Override
@@ -93,6 +94,7 @@ final class BenchHarness implements Harness {
     void tick(RouterLoop loop) {
         history.flush();
         recorder.meter().readCountersOf(loop.router());
+        sharedState.set(router, Column.REST_MILLIS, loop.router().restMillis());
         long next = loop.now() + FLUSH_EVERY_MILLIS;
         if (byzantine != null) {
             long betrayals = sharedState.get(router, Column.BETRAYALS);

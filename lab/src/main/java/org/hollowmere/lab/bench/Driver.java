@@ -41,7 +41,7 @@ final class Driver implements FaultScheduler.Stage {
     private final FaultScheduler faultScheduler;
     private final Map<Integer, RouterSlot> slots = new LinkedHashMap<>();
 
-    Driver(HostContext hostContext, NetworkConditions conditions, RouterProcesses routerProcesses) throws IOException {
+    Driver(HostContext hostContext, NetworkConditions conditions, RouterProcesses routerProcesses) {
         this.hostContext = hostContext;
         this.share = hostContext.share();
         this.plan = share.plan();

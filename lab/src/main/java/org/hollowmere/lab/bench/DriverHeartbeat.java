@@ -1,6 +1,5 @@
 package org.hollowmere.lab.bench;
 
-import java.io.IOException;
 import java.util.Collection;
 import java.util.LongSummaryStatistics;
 
@@ -12,11 +11,10 @@ final class DriverHeartbeat {
     private final RouterProcesses routerProcesses;
     private final Collection<RouterSlot> slots;
     private LongSummaryStatistics lateness = new LongSummaryStatistics();
-    private CpuLoad load = CpuLoad.read();
+    private MachineCounters load = MachineCounters.read();
     private long due;
 
-    DriverHeartbeat(HostContext hostContext, RouterProcesses routerProcesses, Collection<RouterSlot> slots)
-            throws IOException {
+    DriverHeartbeat(HostContext hostContext, RouterProcesses routerProcesses, Collection<RouterSlot> slots) {
         this.hostContext = hostContext;
         this.routerProcesses = routerProcesses;
         this.slots = slots;
@@ -28,10 +26,10 @@ final class DriverHeartbeat {
     }
 
     /** Writes one heartbeat, and returns when the next is due. */
-    long beat(long now) throws IOException {
+    long beat(long now) {
         if (now < due) return due;
-        CpuLoad before = load;
-        load = CpuLoad.read();
+        MachineCounters before = load;
+        load = MachineCounters.read();
         int busy = load.busyPercentSince(before);
         long worst = Math.max(0, lateness.getMax());
         hostContext

@@ -44,6 +44,7 @@ final class HostRun {
     /** Removes an earlier run's files, and does the slow setup before the clock starts. */
     void prepare() throws IOException, InterruptedException, Problem {
         History.clear(share.out());
+        Files.deleteIfExists(share.samples());
         Disks.remove(share.scratch());
         PrivateFiles.createDirectories(share.scratch());
         launcher.prepare();
@@ -55,9 +56,11 @@ final class HostRun {
         PrivateFiles.createDirectories(share.scratch());
         var conditions = new NetworkConditions(share, addresses);
         SharedScenarioState sharedState = conditions.sharedState();
+        sharedState.set(SharedScenarioState.Setting.TRACED_PAIR_IN, share.tracedPairIn());
         var inspector = new Inspector(addresses);
         var routerProcesses = new RouterProcesses(share, sharedState, new Disks(share, sharedState), launcher);
         Thread meter = Thread.ofPlatform().daemon().start(new Meter(share, sharedState, routerProcesses));
+        Thread machineMeter = Thread.ofPlatform().daemon().start(new MachineMeter(share, sharedState, routerProcesses));
         Thread starver =
                 Thread.ofPlatform().daemon().start(new Starver(share.plan().scenario(), sharedState, routerProcesses));
         try (var history = new HistoryWriter(share.out(), "driver");
@@ -73,7 +76,9 @@ final class HostRun {
             } finally {
                 starver.interrupt();
                 meter.interrupt();
+                machineMeter.interrupt();
                 meter.join();
+                machineMeter.join();
                 for (SelectionKey key : selector.keys()) key.channel().close();
             }
             inspectDisks(inspector, sharedState.now(), history);

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.Scenario;
@@ -85,6 +86,11 @@ final class Hosts {
 
     int hostOf(int router) {
         return hostOf[router];
+    }
+
+    void record(HistoryWriter history) {
+        for (int host = 0; host < count(); host++) history.host(host, speeds.get(host));
+        for (int router = 0; router < hostOf.length; router++) history.placed(router, hostOf[router]);
     }
 
     /** Whether {@code word} is the host's index, name or region. */

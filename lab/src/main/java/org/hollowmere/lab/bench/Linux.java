@@ -11,6 +11,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -18,12 +19,17 @@ import java.util.stream.Stream;
 
 /** What the benchmark needs of the operating system, and Java does not offer. */
 final class Linux {
+    static final Path PROC = Path.of("/proc");
+    static final int MILLIS_PER_TICK = 10;
+
     private static final int SIGKILL = 9;
     private static final int SIGCONT = 18;
     private static final int SIGSTOP = 19;
     private static final int PR_SET_PDEATHSIG = 1;
-    private static final int MILLIS_PER_TICK = 10;
+    private static final int PF_KTHREAD = 0x200000;
     private static final int CPU_SET_BYTES = 128;
+
+    record Stat(long cpuMillis, boolean isKernelThread, int lastCore) {}
 
     private Linux() {}
 
@@ -72,9 +78,18 @@ final class Linux {
     }
 
     static long cpuMillis(long pid) throws IOException {
-        String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
+        return stat(PROC.resolve(String.valueOf(pid))).cpuMillis();
+    }
+
+    /** Takes the process's directory in /proc. Its name need not be valid UTF-8. */
+    static Stat stat(Path process) throws IOException {
+        String stat = Files.readString(process.resolve("stat"), StandardCharsets.ISO_8859_1);
+        if (stat.isEmpty()) throw new IOException(process + " has ended");
         String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
-        return MILLIS_PER_TICK * (Long.parseLong(fields[11]) + Long.parseLong(fields[12]));
+        return new Stat(
+                MILLIS_PER_TICK * (Long.parseLong(fields[11]) + Long.parseLong(fields[12])),
+                (Long.parseLong(fields[6]) & PF_KTHREAD) != 0,
+                Integer.parseInt(fields[36]));
     }
 
     static long pssKb(long pid) throws IOException {

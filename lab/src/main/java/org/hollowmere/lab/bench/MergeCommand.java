@@ -65,6 +65,7 @@ public final class MergeCommand implements Callable<Integer> {
         History.clear(out);
         try (var history = new HistoryWriter(out, "merged")) {
             FaultScheduler.introduce(plan, history, router -> router); // On a testnet each router is a subnet.
+            hosts.record(history);
             OutsideFaults.record(faults, hosts, plan.routers().size(), run.trafficAt(), history);
             var schedule = new Schedule(plan);
             schedule.record(history);

@@ -1,8 +1,11 @@
 package org.hollowmere.lab.bench;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.hollowmere.lab.history.HistoryWriter;
+import org.hollowmere.lab.history.Kind.HostFault;
 import org.hollowmere.text.Problem;
 
 /** Faults of whole machines. They are recorded like the scenario's own, and excuse messages by the same rule. */
@@ -26,11 +29,16 @@ final class OutsideFaults {
             if (struck.length == 0) throw unclear;
             long from = millis(words[2]) - trafficAt;
             long until = millis(words[words.length - 1]) - trafficAt;
+            var kind = HostFault.valueOf(words[0].toUpperCase(Locale.ROOT));
+            Arrays.stream(struck)
+                    .map(hosts::hostOf)
+                    .distinct()
+                    .forEach(host -> history.hostFault(from, host, kind, until));
             for (int router : struck) {
-                switch (words[0]) {
-                    case "power_loss" -> history.killed(from, router);
-                    case "pause" -> history.machinePaused(from, router, until);
-                    default -> history.isolated(from, router, until);
+                switch (kind) {
+                    case POWER_LOSS -> history.killed(from, router);
+                    case PAUSE -> history.machinePaused(from, router, until);
+                    case ISOLATE -> history.isolated(from, router, until);
                 }
             }
         }

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.PlannedRouter;
+import org.hollowmere.lab.scenario.Scenario;
 
 /**
  * One machine's part in a benchmark.
@@ -24,6 +25,7 @@ record Share(
         boolean lossBetweenHosts,
         Path data,
         Path out) {
+    private static final int TRACED_MESSAGES = 200_000;
 
     boolean has(int router) {
         return hosts.hostOf(router) == host;
@@ -41,6 +43,21 @@ record Share(
     /** Everything under here is the benchmark's own, to be removed when it ends. */
     Path scratch() {
         return data.resolve("bench-host-" + host);
+    }
+
+    /** The machine's samples, for people. */
+    Path samples() {
+        return out.resolve("host-" + host + ".csv");
+    }
+
+    /** Enough messages are traced to tell where the time of the slowest 1% goes, and too few to swell the history. */
+    int tracedPairIn() {
+        Scenario scenario = plan.scenario();
+        double messages = scenario.traffic().messagesPerRouterMinute()
+                * scenario.routers()
+                * (double) scenario.durationMillis()
+                / 60_000;
+        return (int) Math.max(1, Math.ceil(messages / TRACED_MESSAGES));
     }
 
     Path sharedState() {

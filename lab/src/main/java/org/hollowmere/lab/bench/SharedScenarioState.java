@@ -32,7 +32,8 @@ final class SharedScenarioState implements Names {
         JITTER_MICROS,
         LOSS_PPM,
         DELAY_BETWEEN_HOSTS,
-        LOSS_BETWEEN_HOSTS
+        LOSS_BETWEEN_HOSTS,
+        TRACED_PAIR_IN
     }
 
     /** The columns of a router's row. Sets are bit masks, and a degraded value of -1 means not degraded. */
@@ -61,6 +62,8 @@ final class SharedScenarioState implements Names {
         DEGRADED_LOSS_PPM,
         DEGRADED_UP_KBIT,
         EXTRA_DELAY_MICROS,
+        /** The router itself writes this one. */
+        REST_MILLIS,
         // These hold real numbers.
         ROAM_EVERY_MILLIS,
         BUFFER_MILLIS,

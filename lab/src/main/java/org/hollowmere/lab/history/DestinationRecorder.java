@@ -32,7 +32,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
     private final Runnable countDatagram;
     private final TrafficMeter meter;
     private final LookupObserver driver;
-    private final boolean tracing;
+    private final Tracing tracing;
     private final List<Path> paths = new ArrayList<>(6);
     private final Exposures exposures = new Exposures();
 
@@ -56,7 +56,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
             Runnable countDatagram,
             TrafficMeter meter,
             LookupObserver driver,
-            boolean tracing) {
+            Tracing tracing) {
         this.tracing = tracing;
         this.driver = driver;
         this.destination = destination;
@@ -108,7 +108,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
     @Override
     public void onSent(int tunnel, Contact to, boolean toGateway, int length, TraceTag label) {
         countDatagram.run();
-        if (tracing && now() >= 0) trace(tunnel, to, label);
+        if (tracing.onePairIn() > 0 && now() >= 0) trace(tunnel, to, label);
         meter.onDatagram(label.purpose(), length, toGateway ? 2 : 1);
         int[] hops = Objects.requireNonNull(path(tunnel), "a datagram in a tunnel that is long out of service").hops;
         var parts = new ArrayList<Part>(3);
@@ -133,6 +133,8 @@ final class DestinationRecorder implements Instruments.OfDestination {
     }
 
     private void trace(int tunnel, Contact to, TraceTag label) {
+        int peer = label.owner() instanceof Stream stream ? names.destination(stream.peer()) : NOBODY;
+        if (!tracing.everything() && (peer == NOBODY || !tracing.covers(destination, peer))) return;
         history.add(
                 Kind.SENT,
                 destination,
@@ -140,7 +142,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
                 label.purpose().ordinal(),
                 tunnel,
                 names.router(to.endpoint()),
-                label.owner() instanceof Stream stream ? names.destination(stream.peer()) : NOBODY,
+                peer,
                 label.numbers().stream().min(Long::compare).orElse((long) NOBODY),
                 label.passedTo() == null
                         ? NOBODY
@@ -150,7 +152,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
 
     @Override
     public void onNotice(int tunnel, Notice notice, Contact from) {
-        if (!tracing || now() < 0) return;
+        if (!tracing.everything() || now() < 0) return;
         int hop = names.router(from.endpoint());
         history.add(Kind.NOTICE, destination, now(), tunnel, notice.kind().ordinal(), hop, notice.waitMillis());
     }

@@ -50,7 +50,7 @@ public final class History {
         List.copyOf(parts.keySet()).parallelStream().forEach(part -> {
             var events = new Events();
             for (Varints rows : Objects.requireNonNull(parts.remove(part))) {
-                Spool.decode(rows.view(), new long[16], events::add);
+                Spool.decode(rows.view(), new long[Kind.WIDEST], events::add);
             }
             events.sort();
             try {

@@ -2,6 +2,7 @@ package org.hollowmere.lab.history;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 
@@ -83,6 +84,29 @@ public final class HistoryWriter implements AutoCloseable {
     /** How far behind its schedule a machine's driver has been recently, and how busy the machine's processors. */
     public void lateness(long t, int host, long sends, long totalMs, long worstMs, int busyPercent) {
         add(Kind.LATENESS, host, t, sends, totalMs, worstMs, busyPercent);
+    }
+
+    /** Once for every router of a benchmark. */
+    public void placed(int router, int host) {
+        add(Kind.PLACED, router, 0, host);
+    }
+
+    /** Once for every machine of a benchmark. */
+    public void host(int host, int speed) {
+        add(Kind.HOST, host, 0, speed);
+    }
+
+    public void hostFault(long t, int host, Kind.HostFault kind, long until) {
+        add(Kind.HOST_FAULT, host, t, kind.ordinal(), until);
+    }
+
+    /** What the machine did in the time up to {@code t}. A gauge that is missing is 0. */
+    public void machine(long t, int host, Map<Gauge, Long> sample) {
+        long[] row = new long[Kind.MACHINE.fields().size()];
+        row[Kind.WHO] = host;
+        row[Kind.TIME] = t;
+        sample.forEach((gauge, value) -> row[gauge.column()] = value);
+        add(Kind.MACHINE, row);
     }
 
     public void ready(long t, int destination) {

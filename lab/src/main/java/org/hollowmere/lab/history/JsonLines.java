@@ -55,7 +55,7 @@ final class JsonLines {
 
     static Events read(Path file) throws IOException {
         var events = new Events();
-        long[] row = new long[16];
+        long[] row = new long[Kind.WIDEST];
         try (JsonParser in = JSON.createParser(new GZIPInputStream(Files.newInputStream(file), BUFFER))) {
             while (in.nextToken() != null) {
                 expect(in, "event");

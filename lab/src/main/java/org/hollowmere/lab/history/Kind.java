@@ -5,6 +5,7 @@ import static org.hollowmere.lab.history.Field.number;
 import static org.hollowmere.lab.history.Field.word;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.hollowmere.core.stream.Outcome;
@@ -100,12 +101,21 @@ public enum Kind {
     CALL_BEGAN(Subject.DESTINATION, flag("first")),
     MAIL_FETCHED(Subject.DESTINATION),
     SLOT(Subject.DESTINATION, number("first")),
-    SLOT_REACHED(Subject.CONVERSATION, number("message"), number("destination"));
+    SLOT_REACHED(Subject.CONVERSATION, number("message"), number("destination")),
+    PLACED(Subject.ROUTER, number("host")),
+    HOST(Subject.HOST, number("speed")),
+    HOST_FAULT(Subject.HOST, word("kind", HostFault.class), number("until")),
+    MACHINE(
+            Subject.HOST,
+            Arrays.stream(Gauge.values()).map(gauge -> number(code(gauge))).toArray(Field[]::new));
 
     /** The columns that every row starts with. */
     public static final int WHO = 0;
 
     public static final int TIME = 1;
+
+    /** No row has more columns. */
+    static final int WIDEST = 2 + Gauge.values().length;
 
     /** What an event is about. Events are filed by it, in parts small enough to sort in memory. */
     public enum Subject {
@@ -119,6 +129,13 @@ public enum Kind {
         Subject(int partBits) {
             this.partBits = partBits;
         }
+    }
+
+    /** What can happen to a whole machine. */
+    public enum HostFault {
+        POWER_LOSS,
+        PAUSE,
+        ISOLATE
     }
 
     /** Where a router was searched for other people's addresses. */

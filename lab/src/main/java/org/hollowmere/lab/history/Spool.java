@@ -63,7 +63,7 @@ final class Spool implements AutoCloseable {
 
     /** The row is valid only during the callback, and may be longer than its kind needs. */
     static void read(Path path, BiConsumer<Kind, long[]> events) throws IOException {
-        long[] row = new long[16];
+        long[] row = new long[Kind.WIDEST];
         try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
             while (true) {
                 int length = in.readInt();

@@ -46,7 +46,11 @@ public final class Reports {
         Scenario scenario = scenarioOf(history.run());
         var checker = new Checker(history);
         var waits = new WaitFigures(checker, scenario.durationMillis(), new OverloadedLines(scenario));
-        Checker.Verdict verdict = checker.judge(waits::add);
+        var time = new TimeFigures(checker, scenario);
+        Checker.Verdict verdict = checker.judge(conversation -> {
+            waits.add(conversation);
+            time.add(conversation);
+        });
 
         ObjectNode report = heading(history.run(), scenario);
         report.put("reachable_subnets", FormationCheck.subnetsAtStart(checker.network()));
@@ -59,6 +63,7 @@ public final class Reports {
         new CostFigures(checker, scenario.durationMillis())
                 .write(report, waits.confirmedBytes(), history.run().notes());
         new LineFigures(checker, scenario).write(report.withObject("/cost/by_line"));
+        time.write(report);
         var notes = new TreeMap<>(history.run().notes());
         notes.keySet().removeIf(name -> name.startsWith(Run.CPU_NOTES));
         notes.forEach(report.putObject("lab")::putPOJO);
@@ -69,6 +74,8 @@ public final class Reports {
         JSON.writerWithDefaultPrettyPrinter().writeValue(json.toFile(), report);
         var written = new Report(JSON.readTree(json.toFile()));
         Files.writeString(out.resolve("report.html"), Page.of(written));
+        if (written.has("time")) Files.writeString(out.resolve(TimeTables.FILE), TimeTables.of(written));
+        else Files.deleteIfExists(out.resolve(TimeTables.FILE));
         console.print(Summary.of(written, out));
         boolean kept =
                 Arrays.stream(Promise.values()).allMatch(p -> verdict.findings().violations(p) == 0);

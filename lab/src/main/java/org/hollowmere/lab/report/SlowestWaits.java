@@ -74,7 +74,7 @@ final class SlowestWaits {
     void add(Transcript conversation, Fate fate, long wait) {
         long from = fate.scheduledAt();
         long to = Math.min(from + 60_000, Math.min(fate.deliveredAt(), fate.gaveUpAt()));
-        long lookup = fate.isFirstContact() ? lookupTime(conversation, from, to) : 0;
+        long lookup = fate.isFirstContact() ? lookupTime(resolved, conversation, from, to) : 0;
         boolean behindFirst =
                 !fate.isFirstContact() && conversation.messages().getFirst().deliveredAt() > from;
         boolean behindEarlier = !behindFirst && !fate.isFirstContact() && isHeldUp(conversation, fate);
@@ -125,14 +125,14 @@ final class SlowestWaits {
     }
 
     /** Whether it suffered head-of-line blocking: it was delivered together with a message sent well before it. */
-    private static boolean isHeldUp(Transcript conversation, Fate fate) {
+    static boolean isHeldUp(Transcript conversation, Fate fate) {
         Fate previous = conversation.messages().get(fate.number() - 1);
         return fate.handedAt() != NEVER
                 && fate.handedAt() - previous.handedAt() <= 1
                 && fate.scheduledAt() - previous.scheduledAt() > 10;
     }
 
-    private long lookupTime(Transcript conversation, long from, long to) {
+    static long lookupTime(Table resolved, Transcript conversation, long from, long to) {
         int target = conversation.target();
         long last = Math.min(to, from + LONGEST_LOOKUP_MS);
         for (int row = resolved.seek(target, from); row < resolved.size(); row++) {

@@ -47,8 +47,9 @@ final class Trace {
         this.sent = checker.network().of(Kind.SENT);
     }
 
+    /** Without {@code --trace}, a benchmark records some streams and nothing else, which is too little. */
     boolean isEmpty() {
-        return sent.size() == 0;
+        return IntStream.range(0, sent.size()).allMatch(row -> sent.get(row, PEER) != NOBODY);
     }
 
     /** What a destination sent to a peer in that span, and its requests for anyone's lease set. */

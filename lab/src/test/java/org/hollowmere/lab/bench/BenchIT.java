@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.hollowmere.lab.history.History;
+import org.hollowmere.lab.history.Kind;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,6 +66,14 @@ class BenchIT {
         assertThat(report.at("/restart_s/count").asInt()).isGreaterThanOrEqualTo(6);
         assertThat(report.at("/cost/wire_bytes_per_confirmed_byte").asDouble()).isGreaterThan(1);
         assertThat(report.at("/cost/pss_mb_median").asDouble()).isPositive();
+        assertThat(report.at("/time/phases/1/usage/cpu/router").asDouble()).isPositive();
+        assertThat(History.open(directory.resolve("all"))
+                        .network()
+                        .of(Kind.SENT)
+                        .size())
+                .isPositive();
+        assertThat(directory.resolve("all/time.md")).content().contains("returned machines");
+        assertThat(directory.resolve("out-1/host-1.csv")).content().containsPattern("(?s)\n-\\d+,.*\n\\d+,");
         assertThat(directory.resolve("data")).isEmptyDirectory();
     }
 
