@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
+import org.hollowmere.core.link.CoreUse;
 
 /** Where a router's thread waits. Closing it closes every registered channel. */
 public interface Poller extends Closeable {
@@ -22,9 +23,9 @@ public interface Poller extends Closeable {
     /** As {@link Reactor#register}. */
     SelectionKey register(SelectableChannel channel, int interest, RouterLoop.Handler handler) throws IOException;
 
-    /** For how long the calling thread has waited for a core since the last call, as a percentage of the time that it ran. */
-    default long takeCoreWaitPercent() {
-        return 0;
+    /** That of the calling thread, since the last call. */
+    default CoreUse takeCoreUse() {
+        return CoreUse.UNKNOWN;
     }
 
     /** Sleeps for so long, whatever becomes ready meanwhile. It is called only where threads have had to wait for a core. */

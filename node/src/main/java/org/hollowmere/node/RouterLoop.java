@@ -249,7 +249,7 @@ public final class RouterLoop implements Executor, Reactor {
         if (hasPackets) receive();
         if (hasUnread) readWhatWasLeft();
         if (lag.sample(due, now())) {
-            router.reportCoreWait(poller.takeCoreWaitPercent());
+            router.reportCoreUse(poller.takeCoreUse());
             router.reportLag(lag.take(now()));
             restMillis = router.restMillis();
         }

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.hollowmere.core.link.CoreUse;
 import org.hollowmere.node.EpollShortcut.Ready;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ final class SelectorPoller implements Poller {
     private static final int NONE = -1;
 
     private final CoreWaitMeter coreWait = new CoreWaitMeter(CoreWaitMeter.OWN_THREAD);
+    private final IdleCoresMeter idleCores = new IdleCoresMeter(Path.of("/proc"));
     private final Selector selector;
     private final WatchedKeys keys;
     private final Consumer<SelectionKey> serve = this::serve;
@@ -96,8 +99,9 @@ final class SelectorPoller implements Poller {
     }
 
     @Override
-    public long takeCoreWaitPercent() {
-        return coreWait.takePercent();
+    public CoreUse takeCoreUse() {
+        long waitPercent = coreWait.takePercent();
+        return new CoreUse(waitPercent, idleCores.takePercent(waitPercent));
     }
 
     @Override

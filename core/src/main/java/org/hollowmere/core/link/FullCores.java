@@ -13,6 +13,11 @@ import org.hollowmere.core.time.Timers;
 final class FullCores {
     /** On cores that are 90% busy, a thread waits about so long for one, as a percentage of the time for which it runs. */
     private static final long FULL_FROM_PERCENT = 250;
+    /**
+     * On cores that are this idle, a long wait comes of bursts or of a hypervisor, and resting only adds to it. They also have
+     * room for the work that halving the rest adds.
+     */
+    private static final long ROOM_FROM_IDLE_PERCENT = 25;
     /** One bad second must not count for much. */
     private static final long MAX_PERCENT = 1_500;
     /** The rest approaches so much for each further percent. */
@@ -40,12 +45,17 @@ final class FullCores {
         this.timers = timers;
     }
 
-    /** Takes a second's wait for a core, and the number of packets that came in it. */
-    void onReport(long waitPercent, long packets) {
-        long aim = MICROS_PER_PERCENT * (Math.clamp(waitPercent, FULL_FROM_PERCENT, MAX_PERCENT) - FULL_FROM_PERCENT);
-        neededMicros = Math.min(neededMicros + (aim - neededMicros) / SMOOTHING, 1000 * MAX_REST_MILLIS);
+    /** Takes a second's use of the cores, and the number of packets that came in it. */
+    void onReport(CoreUse use, long packets) {
+        if (use.idlePercent() >= ROOM_FROM_IDLE_PERCENT) neededMicros /= 2;
+        else follow(use.waitPercent());
         restMillis = packets < QUIET_BELOW_PACKETS ? 0 : Math.min(neededMillis(), 1000 * ENOUGH_FOR_A_TURN / packets);
         if (neededMillis() >= OVERFULL_FROM_MILLIS) overfullUntil = timers.now() + OVERFULL_FOR_MILLIS;
+    }
+
+    private void follow(long waitPercent) {
+        long aim = MICROS_PER_PERCENT * (Math.clamp(waitPercent, FULL_FROM_PERCENT, MAX_PERCENT) - FULL_FROM_PERCENT);
+        neededMicros = Math.min(neededMicros + (aim - neededMicros) / SMOOTHING, 1000 * MAX_REST_MILLIS);
     }
 
     long restMillis() {

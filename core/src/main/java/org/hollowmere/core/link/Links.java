@@ -199,9 +199,9 @@ public final class Links {
         if (context.load().isHigh()) counters.secondsLoaded++;
     }
 
-    /** Takes the wait of the router's thread for a core, as a percentage of the time that it ran, about once a second. */
-    public void reportCoreWait(long percent) {
-        context.load().onCoreWait(percent, counters.packetsReceived - receivedAtLastWait);
+    /** To be called about once a second. */
+    public void reportCoreUse(CoreUse use) {
+        context.load().onCoreUse(use, counters.packetsReceived - receivedAtLastWait);
         receivedAtLastWait = counters.packetsReceived;
         counters.restMillis += context.load().restMillis();
     }

@@ -113,7 +113,7 @@ public final class Load {
     }
 
     /** See {@link FullCores#onReport}. */
-    void onCoreWait(long percent, long packets) {
-        cores.onReport(percent, packets);
+    void onCoreUse(CoreUse use, long packets) {
+        cores.onReport(use, packets);
     }
 }

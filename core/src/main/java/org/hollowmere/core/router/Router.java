@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.CoreUse;
 import org.hollowmere.core.link.Deferrable;
 import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.netdb.record.RouterInfo;
@@ -56,11 +57,8 @@ public interface Router {
     /** Reports the driver's event-loop lag, about once a second. A router that is short of CPU refuses builds. */
     void reportLag(long millis);
 
-    /**
-     * Reports, as often, for how long the thread has waited for a core, as a percentage of the time that it ran. Other threads cause that, and
-     * none of its own work does.
-     */
-    void reportCoreWait(long percent);
+    /** Reports, as often, how contended its cores are. */
+    void reportCoreUse(CoreUse use);
 
     /**
      * The least time from the beginning of one turn to that of the next, whatever is due, unless the driver has left packets

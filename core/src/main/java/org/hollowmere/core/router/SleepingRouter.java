@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.CoreUse;
 import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.netdb.record.RouterInfo;
@@ -204,8 +205,8 @@ final class SleepingRouter implements Router, Calls.Device {
     }
 
     @Override
-    public void reportCoreWait(long percent) {
-        router.reportCoreWait(percent);
+    public void reportCoreUse(CoreUse use) {
+        router.reportCoreUse(use);
     }
 
     @Override

@@ -49,6 +49,22 @@ class FullCoresTest {
     }
 
     @Test
+    void longWaitsCauseNoRestWhileTheCoresHaveRoom() {
+        report(60, new CoreUse(800, 30), 100);
+        assertThat(cores.neededMillis()).isZero();
+        assertThat(cores.areOverfull()).isFalse();
+    }
+
+    @Test
+    void theRestFadesSlowlyOnBusyCoresAndQuicklyOnceTheyHaveRoom() {
+        report(60, 800, 100);
+        report(1, new CoreUse(100, 20), 100);
+        assertThat(cores.restMillis()).isEqualTo(90);
+        report(4, new CoreUse(100, 30), 100);
+        assertThat(cores.restMillis()).isEqualTo(5);
+    }
+
+    @Test
     void aQuietRouterDoesNotRestButAllowsForThoseThatDo() {
         report(60, 800, 20);
         assertThat(cores.restMillis()).isZero();
@@ -69,7 +85,7 @@ class FullCoresTest {
         Node neighbour = network.add();
         Link link = router.connect(neighbour);
         for (int second = 0; second < 30; second++, network.run(1_000)) {
-            router.links.reportCoreWait(400);
+            router.links.reportCoreUse(new CoreUse(400, 0));
             link.send(new byte[10]);
         }
         long probes = router.counter("link_probes");
@@ -82,9 +98,13 @@ class FullCoresTest {
     }
 
     private void report(int seconds, int waitPercent, int packets) {
+        report(seconds, new CoreUse(waitPercent, 0), packets);
+    }
+
+    private void report(int seconds, CoreUse use, int packets) {
         for (int i = 0; i < seconds; i++) {
             timers.advance(timers.now() + 1_000);
-            cores.onReport(waitPercent, packets);
+            cores.onReport(use, packets);
         }
     }
 }

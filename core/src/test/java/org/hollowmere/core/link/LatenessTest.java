@@ -112,7 +112,7 @@ class LatenessTest {
     }
 
     private void coreWaits(int... percents) {
-        for (int each : percents) router.links.reportCoreWait(each);
+        for (int each : percents) router.links.reportCoreUse(new CoreUse(each, 0));
     }
 
     private void delay(int count, int millis) {

@@ -200,7 +200,7 @@ class LivenessTest {
         runOnFullCores(25_000);
         assertThat(network.sentBy(b)).hasSizeBetween(1, 2);
         assertThat(network.sentBy(guard)).hasSizeBetween(9, 11);
-        for (int second = 0; second < 10; second++, network.run(1_000)) a.links.reportCoreWait(0);
+        for (int second = 0; second < 10; second++, network.run(1_000)) a.links.reportCoreUse(new CoreUse(0, 0));
         network.run(25_000);
         assertThat(keepalivesFrom(b, 25_000)).isBetween(9, 11);
         assertThat(a.suspicions).isEmpty();
@@ -295,7 +295,7 @@ class LivenessTest {
     }
 
     private void runOnFullCores(int millis) {
-        for (int left = millis; left > 0; left -= 1_000, network.run(1_000)) a.links.reportCoreWait(800);
+        for (int left = millis; left > 0; left -= 1_000, network.run(1_000)) a.links.reportCoreUse(new CoreUse(800, 0));
     }
 
     private void talkOn(Link link, int millis) {
