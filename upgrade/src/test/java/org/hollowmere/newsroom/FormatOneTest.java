@@ -5,20 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
-import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.Journalist;
-import org.hollowmere.newsroom.format.Phrase;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.Labels;
 import org.hollowmere.newsroom.journalist.StoredLetter;
-import org.hollowmere.testing.Disks;
 import org.hollowmere.text.Text;
-import org.hollowmere.upgrade.newsroom.NewsroomConverter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -41,16 +36,7 @@ class FormatOneTest {
     FormatOneTest(String commit, String draft, @TempDir Path root) throws Exception {
         this.root = root;
         this.draft = draft;
-        Disks.copy(Path.of("src/test/resources/upgrade", commit), root);
-        int day = Integer.parseInt(Files.readString(root.resolve("day")));
-        newsroom = FakeNewsroom.notStarted(
-                root,
-                Administration.migrate(root.resolve("admin"), Optional.empty(), day, new NewsroomConverter()),
-                day,
-                new NewsroomConverter());
-        newsroom.startAndImport(2);
-        newsroom.publish();
-        newsroom.awaitCaughtUp();
+        newsroom = OldNewsroom.running(Path.of("src/test/resources/upgrade", commit), root);
     }
 
     @AfterEach
@@ -142,6 +128,6 @@ class FormatOneTest {
     }
 
     private SourceKeys source(String name) throws Exception {
-        return Phrase.parse(Files.readString(root.resolve("phrase-" + name))).stretch(newsroom.invitation.newsroom());
+        return OldNewsroom.source(newsroom, root.resolve("phrase-" + name));
     }
 }

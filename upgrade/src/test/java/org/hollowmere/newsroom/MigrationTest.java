@@ -29,7 +29,6 @@ import org.hollowmere.newsroom.admin.RosterPublication;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.NewsroomId;
-import org.hollowmere.newsroom.format.Phrase;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.format.SourceKeys;
@@ -477,11 +476,7 @@ class MigrationTest {
     }
 
     private FakeNewsroom migrate() throws Problem {
-        return FakeNewsroom.notStarted(
-                root,
-                Administration.migrate(root.resolve("admin"), Optional.empty(), day, new NewsroomConverter()),
-                day,
-                new NewsroomConverter());
+        return OldNewsroom.migrated(root, day);
     }
 
     private SourceKeys source(FakeNewsroom newsroom) throws Exception {
@@ -489,7 +484,7 @@ class MigrationTest {
     }
 
     private SourceKeys source(FakeNewsroom newsroom, String file) throws Exception {
-        return Phrase.parse(Files.readString(root.resolve(file))).stretch(newsroom.invitation.newsroom());
+        return OldNewsroom.source(newsroom, root.resolve(file));
     }
 
     private void assertThatAdaHasEverything(FakeNewsroom newsroom, int ledgerBytes) throws Exception {

@@ -5,14 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
-import org.hollowmere.newsroom.admin.Administration;
-import org.hollowmere.newsroom.format.Phrase;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.JournalistStore;
@@ -22,9 +18,7 @@ import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.protocol.Request;
-import org.hollowmere.testing.Disks;
 import org.hollowmere.text.Text;
-import org.hollowmere.upgrade.newsroom.NewsroomConverter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,16 +37,7 @@ class UpgradedDeskTest {
 
     UpgradedDeskTest(@TempDir Path root) throws Exception {
         this.root = root;
-        Disks.copy(DATA, root);
-        int day = Integer.parseInt(Files.readString(root.resolve("day")));
-        newsroom = FakeNewsroom.notStarted(
-                root,
-                Administration.migrate(root.resolve("admin"), Optional.empty(), day, new NewsroomConverter()),
-                day,
-                new NewsroomConverter());
-        newsroom.startAndImport(2);
-        newsroom.publish();
-        newsroom.awaitCaughtUp();
+        newsroom = OldNewsroom.running(DATA, root);
         assertThat(newsroom.dial().viewDirectory(0).quorum().lastBreak())
                 .as("a migration is no break")
                 .isEmpty();
@@ -158,7 +143,7 @@ class UpgradedDeskTest {
     }
 
     private SourceKeys source(String name) throws Exception {
-        return Phrase.parse(Files.readString(root.resolve("phrase-" + name))).stretch(newsroom.invitation.newsroom());
+        return OldNewsroom.source(newsroom, root.resolve("phrase-" + name));
     }
 
     private static void assertHasEverything(JournalistStore desk, SourceKeys answered, SourceKeys unfetched)
