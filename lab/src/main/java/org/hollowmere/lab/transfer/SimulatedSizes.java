@@ -7,16 +7,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
-import org.hollowmere.lab.sim.Script;
 import org.hollowmere.lab.transfer.SizesTable.Case;
 
 /** Times single messages in virtual time. One is under way at a time, while the next few pairs get their tunnels. */
-final class SimulatedSizes implements Script {
+final class SimulatedSizes implements SimulatedSeries {
     private static final int PAIRS_AT_ONCE = 4;
     private static final int PINGS = 3;
     private static final int PING_BYTES = 200;
     private static final int CHAT_BYTES = 150;
-    private static final long CHAT_GAP_MILLIS = 100;
     private static final long CHAT_ALONE_MILLIS = 2_000;
 
     /** From when both addresses are ready, and from a message's receipt until it is sent again. */
@@ -52,7 +50,8 @@ final class SimulatedSizes implements Script {
         this.random = random;
     }
 
-    boolean isFinished() {
+    @Override
+    public boolean isFinished() {
         return orders.isEmpty() && attempts.isEmpty();
     }
 
@@ -78,7 +77,6 @@ final class SimulatedSizes implements Script {
         private final SimulatedStream chat;
         private Step step = Step.OPENING;
         private long stepBegan = now;
-        private long chatAt;
         private int pings;
         private double roundTrip = Double.NaN;
         private List<Double> chatAlone = List.of();
@@ -116,10 +114,7 @@ final class SimulatedSizes implements Script {
                 stream.send(new byte[PING_BYTES]);
                 if (chats()) chat.send(new byte[CHAT_BYTES]);
             }
-            if ((step == Step.CHATTING || step == Step.SENDING) && chats() && now >= chatAt) {
-                chatAt = now + CHAT_GAP_MILLIS;
-                chat.send(new byte[CHAT_BYTES]);
-            }
+            if ((step == Step.CHATTING || step == Step.SENDING) && chats()) chat.keepChatting(CHAT_BYTES);
         }
 
         private boolean isStepDone() {

@@ -8,12 +8,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.stream.Message;
-import org.hollowmere.lab.sim.Script;
 import org.jspecify.annotations.Nullable;
 
 /** Times transfers in virtual time, one after another. There are no interfaces here: it is the stream beneath them all. */
-final class SimulatedTransfers implements Script {
-    private static final long CHAT_GAP_MILLIS = 100;
+final class SimulatedTransfers implements SimulatedSeries {
     private static final int CHAT_BYTES = 200;
 
     /** Before the clock starts, both streams exchange a short message, and then the chat goes on alone for this long. */
@@ -49,7 +47,8 @@ final class SimulatedTransfers implements Script {
         this.random = random;
     }
 
-    boolean isFinished() {
+    @Override
+    public boolean isFinished() {
         return payloads.isEmpty();
     }
 
@@ -85,7 +84,6 @@ final class SimulatedTransfers implements Script {
         private final SimulatedStream chat;
         private Step step = Step.OPENING;
         private long stepBegan = now;
-        private long chatAt;
         private long sent;
         private double took;
 
@@ -103,10 +101,7 @@ final class SimulatedTransfers implements Script {
                 table.remark("failed: " + Objects.requireNonNullElse(failure, "over the limit"));
                 return end(Double.POSITIVE_INFINITY);
             }
-            if ((step == Step.CHATTING || step == Step.SENDING) && now >= chatAt) {
-                chatAt = now + CHAT_GAP_MILLIS;
-                chat.send(new byte[CHAT_BYTES]);
-            }
+            if (step == Step.CHATTING || step == Step.SENDING) chat.keepChatting(CHAT_BYTES);
             if (isStepDone(payload)) {
                 switch (step) {
                     case OPENING -> List.of(transfer, chat).forEach(stream -> stream.send(new byte[0]));

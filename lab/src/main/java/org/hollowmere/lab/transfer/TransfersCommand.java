@@ -9,9 +9,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import org.hollowmere.core.stream.Message;
-import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.daemon.traffic.DataSize;
+import java.util.random.RandomGenerator;
 import org.hollowmere.lab.bench.LiveNetwork;
 import org.hollowmere.lab.scenario.BadScenario;
 import org.hollowmere.lab.scenario.Plan;
@@ -88,57 +86,32 @@ public final class TransfersCommand implements Callable<Integer> {
     @Override
     public Integer call() throws BadScenario, IOException, InterruptedException, Problem {
         if (pairs < 1 || limitSeconds < 1) throw usage("--pairs and --limit must be at least 1");
-        if (bytesIn(message) > Message.MAX_DATA) throw usage("A message has at most 1MiB");
+        int messageBytes = SizeArguments.ofMessage(message, spec);
         if (!simulated && Files.notExists(Path.of("/proc/self"))) throw usage("Without --simulated, this needs Linux");
-        List<Payload> payloads =
-                sizes.stream().map(size -> new Payload(bytesIn(size))).toList();
+        List<Payload> payloads = sizes.stream()
+                .map(size -> new Payload(SizeArguments.bytesIn(size, spec)))
+                .toList();
         var plan = new Plan(options.read(file));
         Cast cast = Cast.draw(plan, Cast.lineOrLast(plan, line), pairs);
         var table = new Table(spec.commandLine().getOut());
-        Path scratch = Files.createTempDirectory("transfers");
-        try {
-            if (simulated) simulate(plan, cast, payloads, table, scratch);
-            else runProcesses(plan, cast, payloads, table, scratch);
-        } finally {
-            scratch.toFile().deleteOnExit();
+        var limit = Duration.ofSeconds(limitSeconds);
+        if (simulated) {
+            RandomGenerator random = new SeededRandom(plan.scenario().seed()).stream("transfers", 0);
+            new SimulatedTransfers(cast, payloads, messageBytes, limit, table, random).playToEnd(plan, "transfers");
+        } else {
+            runProcesses(plan, cast, payloads, limit, table);
         }
         return table.anyFailed() ? ExitCode.SOFTWARE : ExitCode.OK;
     }
 
-    private void simulate(Plan plan, Cast cast, List<Payload> payloads, Table table, Path scratch)
+    private void runProcesses(Plan plan, Cast cast, List<Payload> payloads, Duration limit, Table table)
             throws IOException, InterruptedException, Problem {
-        var transfers = new SimulatedTransfers(
-                cast,
-                payloads,
-                (int) bytesIn(message),
-                Duration.ofSeconds(limitSeconds),
-                table,
-                new SeededRandom(plan.scenario().seed()).stream("transfers", 0));
-        transfers.play(plan, scratch);
-        if (!transfers.isFinished())
-            throw new Problem("The scenario ended before the transfers did.", "Raise --duration.");
-    }
-
-    private void runProcesses(Plan plan, Cast cast, List<Payload> payloads, Table table, Path scratch)
-            throws IOException, InterruptedException, Problem {
+        Path scratch = Files.createTempDirectory("transfers");
+        scratch.toFile().deleteOnExit();
         try (var network = new LiveNetwork(plan, scratch, jvmOptions)) {
-            new RealTransfers(network, cast, vias, Duration.ofSeconds(limitSeconds), table).run(plan, payloads);
+            new RealTransfers(network, cast, vias, limit, table).run(plan, payloads);
             if (!network.crashed().isEmpty())
                 throw new Problem("These routers crashed: " + network.crashed() + ".", "The times cannot be trusted.");
-        }
-    }
-
-    private long bytesIn(String size) {
-        return bytesIn(size, spec);
-    }
-
-    static long bytesIn(String size, CommandSpec spec) {
-        try {
-            long bytes = DataSize.parse(size);
-            if (bytes < 1) throw new Malformed("is under one byte");
-            return bytes;
-        } catch (Malformed e) {
-            throw new ParameterException(spec.commandLine(), "'" + size + "' " + e.getMessage());
         }
     }
 
