@@ -118,7 +118,16 @@ final class Machines {
                 .put("busy", usage.busy())
                 .put("steal", usage.share(Gauge.STEAL_MS))
                 .put("queue_ms", usage.queueMillis(Gauge.Group.ROUTER))
+                .put("driver_late_ms", worstLateness(host, from, until))
                 .put("faults", String.join(", ", struck));
+    }
+
+    private long worstLateness(int host, long from, long until) {
+        Table late = network.of(Kind.LATENESS);
+        return IntStream.range(late.seek(host, from), late.seek(host, until + Series.INTERVAL_MS))
+                .mapToLong(row -> late.get(row, Kind.LATENESS.column("worst_ms")))
+                .max()
+                .orElse(0);
     }
 
     private long packets(int host, long from, long until) {

@@ -60,15 +60,18 @@ final class PeriodFigures {
         List<Offer> first = offers.stream().filter(Offer::firstContact).toList();
         List<Offer> later =
                 offers.stream().filter(offer -> !offer.firstContact()).toList();
-        Map.of("all", offers, "first_contact", first, "follow_up", later).entrySet().stream()
-                .sorted(Map.Entry.comparingByKey())
-                .forEach(kind -> {
-                    Distribution own = waitsOf(kind.getValue());
-                    ObjectNode figures = own.writeMillis(out.withObject("/kinds/" + kind.getKey()));
-                    writeLegs(kind.getValue(), percentile(own, 45), percentile(own, 55), figures.putObject("typical"));
-                    writeLegs(kind.getValue(), percentile(own, 99), NEVER, figures.putObject("slowest"));
-                });
+        writeKind(offers, out.withObject("/kinds/all"));
+        writeKind(first, out.withObject("/kinds/first_contact"));
+        writeKind(later, out.withObject("/kinds/follow_up"));
         writeClusters(out.putArray("slowest_by"));
+    }
+
+    private void writeKind(List<Offer> kind, ObjectNode out) {
+        waitsOf(kind).writeMillis(out);
+        Distribution confirmed =
+                waitsOf(kind.stream().filter(offer -> offer.took() != NEVER).toList());
+        writeLegs(kind, percentile(confirmed, 45), percentile(confirmed, 55), out.putObject("typical"));
+        writeLegs(kind, percentile(confirmed, 99), NEVER, out.putObject("slowest"));
     }
 
     private void writeLegs(List<Offer> among, long least, long most, ObjectNode out) {

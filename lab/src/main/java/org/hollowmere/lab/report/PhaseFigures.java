@@ -63,15 +63,20 @@ final class PhaseFigures {
         }
         writeFinishes("routers started", "the first start", origin, started);
         var ready = new TreeMap<Integer, Long>();
+        var slowest = new TreeMap<Integer, Long>();
+        long lastReady = origin;
         for (int destination = 0; destination < timeline.destinations(); destination++) {
             int router = timeline.hostOf(destination);
             long at = checker.network().of(Kind.READY).next(destination, origin);
             if (router >= routers || timeline.nextDeath(router, origin) < Math.min(at, 0)) continue;
             // One that was killed before it was ever ready did not finish, whatever it did after its restart.
-            long took = at > timeline.nextDeath(router, origin) ? NEVER : since(origin, at);
-            ready.merge(machines.hostOf(router), took, Math::max);
+            if (at > timeline.nextDeath(router, origin)) at = NEVER;
+            ready.merge(machines.hostOf(router), since(origin, at), Math::max);
+            slowest.merge(machines.hostOf(router), since(starts.next(router, origin), at), Math::max);
+            lastReady = Math.max(lastReady, Math.min(at, timeline.end()));
         }
         writeFinishes("addresses ready", "the first start", origin, ready);
+        write("the slowest join", "the router's start", slowest, origin, lastReady, lastReady);
     }
 
     /** The traffic's pace is given, so machines are ranked by how slow their messages were. */

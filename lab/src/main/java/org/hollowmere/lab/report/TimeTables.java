@@ -61,6 +61,7 @@ final class TimeTables {
             new Item("busy", "{busy%}"),
             new Item("withheld", "{steal%}"),
             new Item("wait for a core, ms", "{queue_ms}"),
+            new Item("driver late at worst, ms", "{driver_late_ms}"),
             new Item("fault", "{faults}"));
 
     private static final List<Item> KINDS = List.of(
