@@ -105,6 +105,7 @@ FORGERIES: list[tuple[str, Forgery]] = [
     ("T17 never-recovered", {"last list": dict(err=MAYBE_MORE)}),
     ("T17 never-recovered", {"status": dict(out="The newsroom host has not caught up")}),
     ("T18 crash", {"unsent": dict(code=-9)}),
+    ("T18 crash", {"earlier": dict(like="status", t=1, last=False, ended="failed", code=3)}),
     ("T45 plaintext-on-disk", [line("plaintext", 35, file="host.db")]),
     ("T34 removed-journalist-heard", {"first visit": dict(rows=[REPLY, _held("other", author="Cy")])}),
     ("T16 false-alarm", _break_before("6:31 PM")),
@@ -119,6 +120,7 @@ HARMLESS: list[Forgery] = [
         "first visit": dict(err=f"{COUNTS} {REPLIES_HIDDEN}: {AUTHOR_HAS_LEFT}"),
     },
     {"load": dict(hosts=2), "status": dict(out=TWO_HOSTS)},
+    {"earlier": dict(like="status", t=1, last=False, ended="failed", code=3, out="The newsroom host is full")},
 ]
 
 ROUNDS_SAMPLE = Sample(CORRECT, FORGERIES, HARMLESS)

@@ -30,6 +30,8 @@ def failures_are_explicit(h: NewsroomRecord) -> Cases:
         explained = e.ended != "failed" or (e.code > 0 and e.err.strip())
         if h.in_rounds and e.who and e.ended == "failed":
             explained = e.code == 1 and "hollowmere: " in e.err
+        if e.kind == "status" and e.code == 3:  # The host cannot take mail, and the status says why.
+            explained = re.search(r"^(About the|The) newsroom host:? \w", e.out, re.MULTILINE)
         yield "T18 no-answer", e.ended != "hung", e
         yield "T18 crash", explained and not re.search(r"Exception|Error\b|\tat ", e.err), e, e.err[-300:]
 

@@ -34,10 +34,11 @@ async def _read(name: str, count: int) -> None:
     fact(RULE, f"{name} is read and acknowledged", await take_mail(run.ends[-1], name, count), ["ok"] * count)
 
 
-async def _overfill(conn: Conn, name: str, room: int, is_drop: bool = False) -> None:
+async def _overfill(conn: Conn, name: str, room: int) -> None:
     """It must take what fits, to within one message, refuse the rest, and show just what it took.
 
-    No sender can take back a letter that one host of a drop had room for. It is `unknown`, and may be shown once.
+    No sender can take back a message that one host had room for. It is `unknown`, and may be shown once.
+    With those, the hosts hold at most a quarter more.
     """
     fits = room // LONG
     ends = {}
@@ -50,9 +51,10 @@ async def _overfill(conn: Conn, name: str, room: int, is_drop: bool = False) -> 
     allowed = (["delivered"] * n + ["peer_full"] * (len(outcomes) - n) for n in (fits - 1, fits, fits + 1))
     fact(RULE, f"{name} fills", outcomes, *allowed)
     read = await take_named_mail(run.ends[-1], name, outcomes.count("delivered"))
-    in_doubt = {msg for msg, _ in read if is_drop and msg in ends and ends[msg].outcome == "unknown"}
+    in_doubt = {msg for msg, _ in read if msg in ends and ends[msg].outcome == "unknown"}
     expected = [(msg, "ok") for msg, end in ends.items() if end.event == "delivered" or msg in in_doubt]
     fact(RULE, f"{name} is read and acknowledged", read, expected)
+    fact(RULE, f"{name} keeps to its room", len(read) <= max(fits + 1, room * 5 // 4 // LONG), True)
     await _expect("once it is read", conn, name, "delivered")
 
 
@@ -75,7 +77,7 @@ async def full_drop() -> None:
     name = "vault-hosted-drop"
     async with _writer_to(name, hosts=await issue_token("drop", "--quota-mib", 2)) as conn:
         own, address[name] = address[name], (await ask(run.ends[-1], "open", name=name, mailbox=True))["drop"]
-        await _overfill(conn, name, 1 << 19, is_drop=True)
+        await _overfill(conn, name, 1 << 19)
         address[name] = own
 
 
