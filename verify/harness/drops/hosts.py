@@ -13,11 +13,12 @@ from common.needles import Needles
 from common.processes import hollowmere, own_keyring
 from common.routers import RouterProcess, every_router
 from common.settings import args, evil
+from drops import liar
 from router.backbone import cut_off, machine
 from router.record import RECOVER_S
 from router.watching import memory_holds
 
-FAULTS = "kill", "wipe", "old-disk", "replace", "replace-dead", "pause", "cut", "kill-two", "kill-all", "none"
+FAULTS = "kill", "wipe", "old-disk", "replace", "replace-dead", "pause", "cut", "kill-two", "kill-all", "lie", "none"
 MARK = b"the-words-of-a-private-message"
 
 
@@ -42,6 +43,9 @@ class Group:
         await self._operate("found", "--wait-minutes", 0, online=True)
         await self.issue("all", 2000)
         self.hosts = [machine("host", "--mail-host", self.folder / f"host-{seat}.key") for seat in (1, 2, 3)]
+        if "lie" in args.faults.split(","):
+            liar.corrupt(self.hosts[-1])
+            self.copies.append(liar.folder())
         for host in self.hosts:
             host.start()
         await self._operate("found", "--wait-minutes", 3, online=True)
@@ -93,6 +97,8 @@ class Group:
             elif fault == "cut":
                 with cut_off(host):
                     await sleep(seconds)
+            elif fault == "lie":
+                await liar.tell_every_lie()
             elif fault == "none":
                 await sleep(60)
             else:

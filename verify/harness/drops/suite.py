@@ -29,6 +29,7 @@ SUITE = Suite(
     {
         "short": "--people 2 --largest 20000 --delay 0 --faults old-disk",
         "five-apart": "--people 5 --apart --faults old-disk,kill,replace,wipe,pause,replace-dead,cut,wipe,kill-two",
+        "lying-host": "--people 3 --chatters 2 --load 2 --largest 100000 --faults lie",
         "expiry": "--people 2 --faults kill --expiry",
     },
     [

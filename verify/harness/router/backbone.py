@@ -17,6 +17,7 @@ FORMS_WITHIN_S = 120
 OPTIONS = [
     ("relays", 9, ""),
     ("delay", 20, "ms on each link"),
+    ("lost", 0.5, "packets in 100"),
     ("echo", 0, "packets in 100 that come again, late or garbled"),
     ("load", 1.0, "a factor"),
 ]

@@ -58,6 +58,13 @@ async def receiver(router: Router, name: str, dest: str) -> None:
             await until(lambda: router.wants_reader or not run.loading, rng.choice([0, 3, 8, 55]))
 
 
+def _size() -> int:
+    draw = rng.random()
+    if draw < 0.002:
+        return 1_048_000
+    return int(2 ** rng.uniform(12, 20)) if draw < args.long else rng.choice(SIZES)
+
+
 async def sender(router: Router, probing: bool) -> None:
     keys: dict[str, list[str]] = collections.defaultdict(list)
 
@@ -76,7 +83,7 @@ async def sender(router: Router, probing: bool) -> None:
     async def stream(conn: Conn, dest: str, count: int, gap: float, kind: str) -> None:
         label, sent, ended = f"{kind[0]}{next(ids)}", [], list[int]()
         for i in range(count):
-            size = min(args.largest, 1_048_000 if rng.random() < 0.002 else rng.choice(SIZES)) if kind == "chat" else 0
+            size = min(args.largest, _size()) if kind == "chat" else 0
             sent.append(spawn(message(conn, dest, label, i, size, kind, ended)))
             if ended or not conn.open:
                 break  # So one message follows a failure.

@@ -24,8 +24,8 @@ def put_behind_nat(router: Router) -> None:
 
 
 def distance(packet: bytes) -> Arrivals:
-    """Each pair of routers has its own delay, and 1 packet in 200 is lost."""
-    if random.random() > 0.005:
+    """Each pair of routers has its own delay."""
+    if random.random() > args.lost / 100:
         yield args.delay * (0.4 + (packet[13] * packet[17] % 7) / 6 + random.random() / 5) / 1000, packet
     if random.random() < args.echo / 100:
         again = bytearray(packet[:26] + bytes(2) + packet[28:])  # With no UDP checksum.

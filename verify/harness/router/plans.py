@@ -51,6 +51,10 @@ EXTRA_PLANS = {
     "narrow": "--nemesis narrow+kill-ends --routers 16 --delay 30 --seconds 120",
     "slow-hosts": "--nemesis slow-hosts --routers 14 --load 0.6 --seconds 1",
     "full-hosts": "--nemesis full-token,full-drop,hosts-quota,full-hosts --routers 14 --load 0.5 --seconds 1",
+    "long-messages": "--nemesis kill-relays,pause-short,none+kill-ends,none,wipe,none,loss --routers 16 --long 0.2 "
+    "--longest-visit 2000000 --load 0.3 --seconds 120 --delay 20 --echo 2",
+    "long-and-lossy": "--nemesis kill-relays,none,none --routers 16 --unlisted 2 --long 0.2 --longest-visit 2000000 "
+    "--load 0.3 --seconds 120 --delay 40 --lost 3",
     "twin": "--nemesis twin --seconds 70",
     "mtu": "--nemesis mtu --seconds 1",
     "calm": "--nemesis none --seconds 660 --delay 50",

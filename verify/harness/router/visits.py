@@ -181,6 +181,6 @@ async def visit(router: Router, up: int, down: int, gap: float, stall: int = 0) 
 
 async def visitor(router: Router) -> None:
     while run.loading:
-        up, down = (rng.choice([0, rng.randrange(min(200_000, 4 * args.largest))]) for _ in "ud")
+        up, down = (rng.choice([0, rng.randrange(min(args.longest_visit, 4 * args.largest))]) for _ in "ud")
         await visit(router, up, down, rng.choice([0, 0.25]))
         await sleep(rng.uniform(1, 4) / args.load)
