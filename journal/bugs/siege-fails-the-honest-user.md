@@ -24,4 +24,8 @@ Every failure was explicit: 43 `no_capacity`, 16 `timeout` and 11 `peer_full`. O
 So those steps alone do not explain the count. A crowded subnet loses first the links that were heard longest ago, so the stalled one would go only by chance. The siege itself was not run again.
 
 **Run whole again,** with [the second day's admission](../decisions/one-admission.md#the-second-day), seed 81004, on four cores: every row was kept. All 600 messages and 120 visits succeeded, no reserved cell was dropped, and 48,156 links were evicted. The peak was 957 MiB.
-A run of six minutes the day before was clean too. It stays open only because the first failure was never traced, so no change is known to have cured it.
+A run of six minutes the day before was clean too.
+
+**The count came back** at b4609645, seed 741014, on five cores that were 68% busy: 19,040 cells, while all 600 messages and 120 visits succeeded. The counter was read every 5 s this time.
+It rose only twice, by 234 and by 18,806. Both times `sum` was opening its 16,200 links, and the relay evicted over 4,000 in those 5 s. `Relay.countLossesOn` counts all that an evicted link held, and all that waited for it.
+The honest user had sent under 600 kB in all, so nearly all of those cells were the attacker's own. Whether any was honest is not known, since the counter does not say whose a cell was. The first run's failed messages are still untraced.
