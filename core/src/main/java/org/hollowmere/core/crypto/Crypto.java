@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public interface Crypto extends Aead {
     int KEY = 32;
     int TAG = 16;
+    int SHORT_HASH_KEY = 16;
     int SIGNATURE = 64;
     int KEM_SEED = 64;
     int KEM_PUBLIC = 1184;
@@ -19,6 +20,9 @@ public interface Crypto extends Aead {
 
     /** SHA-256 of the parts, joined. */
     byte[] hash(byte[]... parts);
+
+    /** SipHash-2-4, with its eight bytes read as an {@code i64}. */
+    long shortHash(byte[] key, byte[] message);
 
     /** Hashcash: how many zero bits the hash of both starts with. Finding n of them takes about 2^n tries. */
     default int work(byte[] challenge, long stamp) {

@@ -1,5 +1,6 @@
 package org.hollowmere.core.crypto;
 
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class SodiumCrypto implements Crypto {
     private static final Primitives.Function X25519_BASE = Primitives.linked().function("crypto_scalarmult_base");
     private static final Primitives.Function X25519 = Primitives.linked().function("crypto_scalarmult");
+    private static final Primitives.Function SIP_HASH = Primitives.linked().function("crypto_shorthash");
 
     private final Primitives.ChaChaPoly cipher = Primitives.linked().chaChaPoly();
     private final RouterKeyCache routerKeys = new RouterKeyCache();
@@ -37,6 +39,13 @@ public final class SodiumCrypto implements Crypto {
     @Override
     public byte[] hash(byte[]... parts) {
         return Sha2.sha256(parts);
+    }
+
+    @Override
+    public long shortHash(byte[] key, byte[] message) {
+        byte[] hash = new byte[Long.BYTES];
+        SIP_HASH.call(hash, message, message.length, Primitives.sized(key, SHORT_HASH_KEY));
+        return Bytes.i64(hash, 0);
     }
 
     @Override

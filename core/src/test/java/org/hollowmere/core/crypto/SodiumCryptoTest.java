@@ -35,6 +35,12 @@ class SodiumCryptoTest {
     }
 
     @Test
+    void theShortHashMatchesAppendixAOfTheSipHashPaper() {
+        long hash = crypto.shortHash(hex("000102030405060708090a0b0c0d0e0f"), hex("000102030405060708090a0b0c0d0e"));
+        assertThat(Long.reverseBytes(hash)).isEqualTo(0xa129ca6149be45e5L);
+    }
+
+    @Test
     void theKeystreamMatchesRfc8439Section242() {
         byte[] text = Bytes.ascii("..Ladies and Gentlemen of the clas");
         byte[] key = hex("000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f");

@@ -22,6 +22,11 @@ public final class MemoizingCrypto implements Crypto {
     }
 
     @Override
+    public long shortHash(byte[] key, byte[] message) {
+        return real.shortHash(key, message);
+    }
+
+    @Override
     public byte[] hmac(byte[] key, byte[]... parts) {
         return real.hmac(key, parts);
     }

@@ -36,6 +36,7 @@ final class CostsCommand implements Callable<Integer> {
         System.out.printf("%-16s %9s %9s   (microseconds)%n", "", "measured", "charged");
         time(Cost.CIPHER_KILOBYTE, () -> crypto.seal(key, 0, buffer, 0, 0, 1000));
         time(Cost.HASH, () -> crypto.hmac(key, signature));
+        time(Cost.SHORT_HASH, () -> crypto.shortHash(new byte[Crypto.SHORT_HASH_KEY], signature));
         time(Cost.KEY_PAIR, () -> crypto.agreementPublic(key));
         time(Cost.AGREE, () -> crypto.agree(key, agreementKey));
         time(Cost.SIGN, () -> signer.sign(key));

@@ -28,6 +28,11 @@ record MeteredCrypto(Crypto inner, Processor processor, RouterKeyCache routerKey
     }
 
     @Override
+    public long shortHash(byte[] key, byte[] message) {
+        return charged(Cost.SHORT_HASH).shortHash(key, message);
+    }
+
+    @Override
     public byte[] hmac(byte[] key, byte[]... parts) {
         return charged(Cost.HASH).hmac(key, parts);
     }

@@ -73,6 +73,11 @@ public final class StandInCrypto implements Crypto {
     }
 
     @Override
+    public long shortHash(byte[] key, byte[] message) {
+        return digest(Use.HASH, key, message);
+    }
+
+    @Override
     public byte[] hmac(byte[] key, byte[]... parts) {
         return expand(fold(digest(Use.HMAC, key) ^ A, digest(Use.HASH, parts) ^ B), KEY);
     }

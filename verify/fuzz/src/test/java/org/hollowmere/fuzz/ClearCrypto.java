@@ -20,6 +20,11 @@ public final class ClearCrypto implements Crypto {
     }
 
     @Override
+    public long shortHash(byte[] key, byte[] message) {
+        return digest(digest(1, key), message);
+    }
+
+    @Override
     public byte[] hmac(byte[] key, byte[]... parts) {
         return expand(digest(digest(2, key), parts), KEY);
     }

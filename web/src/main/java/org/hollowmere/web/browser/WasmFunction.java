@@ -31,6 +31,7 @@ record WasmFunction(JSObject code, String shape) implements Primitives.Function 
                     "crypto_kem_mlkem768_dec" -> "oii";
             case "crypto_sign_seed_keypair", "crypto_kem_mlkem768_seed_keypair" -> "ooi";
             case "crypto_kem_mlkem768_enc_deterministic" -> "ooii";
+            case "crypto_shorthash" -> "oili";
             case "crypto_sign_detached" -> "oiili";
             case "crypto_sign_verify_detached" -> "iili";
             default -> throw new LinkageError("WasmFunction has no shape for " + name);

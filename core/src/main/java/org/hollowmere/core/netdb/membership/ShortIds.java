@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
-import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -17,12 +16,10 @@ import org.hollowmere.core.wire.WireWriter;
  * @param wanted if there are any, the answer has the router infos with these ids, and nothing else
  */
 public record ShortIds(byte[] salt, List<Long> expected, List<Long> wanted) {
-    public static final int SALT = 16;
+    public static final int SALT = Crypto.SHORT_HASH_KEY;
     /** So many fit in a frame, beside the digests of a whole table. */
     public static final int MAX_IN_QUESTION = 64;
 
-    private static final byte[] ENTRY_LABEL = Bytes.ascii("hollowmere 1 entry id");
-    private static final byte[] BUCKET_LABEL = Bytes.ascii("hollowmere 1 bucket id");
 
     static ShortIds read(WireReader in) throws Malformed {
         return new ShortIds(in.bytes(SALT), readIds(in), readIds(in));
@@ -33,13 +30,13 @@ public record ShortIds(byte[] salt, List<Long> expected, List<Long> wanted) {
     }
 
     public long of(RouterInfo routerInfo, Crypto crypto) {
-        return Bytes.i64(crypto.hash(ENTRY_LABEL, salt, routerInfo.toBytes()), 0);
+        return crypto.shortHash(salt, routerInfo.toBytes());
     }
 
     public long of(List<RouterInfo> bucket, Crypto crypto) {
         var out = new WireWriter();
         bucket.forEach(routerInfo -> routerInfo.write(out));
-        return Bytes.i64(crypto.hash(BUCKET_LABEL, salt, out.toBytes()), 0);
+        return crypto.shortHash(salt, out.toBytes());
     }
 
     List<RouterInfo> wantedIn(List<RouterInfo> bucket, Crypto crypto) {
