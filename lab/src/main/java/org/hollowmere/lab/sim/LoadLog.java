@@ -26,6 +26,7 @@ final class LoadLog implements Simulation.Watcher {
     private long beforeAt;
     private long dueAt;
     private double slowdowns;
+    private double slowdownsOfReturned;
     private int windows;
 
     LoadLog(Plan plan, Path directory) {
@@ -38,6 +39,7 @@ final class LoadLog implements Simulation.Watcher {
     public void onProgress(Simulation simulation, long now) {
         if (dueAt == Long.MAX_VALUE) return;
         slowdowns += simulation.sharedCores().slowdown(false);
+        slowdownsOfReturned += simulation.returnedCores().slowdown(false);
         windows++;
         if (now < dueAt) return;
 
@@ -65,6 +67,7 @@ final class LoadLog implements Simulation.Watcher {
         line.put("until_s", (dueAt - plan.trafficStart()) / 1000.0);
         line.put("up", (double) up);
         line.put("slowdown", slowdowns / windows);
+        line.put("slowdown_of_returned", slowdownsOfReturned / windows);
         try {
             Files.writeString(
                     file,
@@ -76,6 +79,7 @@ final class LoadLog implements Simulation.Watcher {
         beforeAt = now;
         dueAt += EVERY_MILLIS;
         slowdowns = 0;
+        slowdownsOfReturned = 0;
         windows = 0;
     }
 

@@ -12,6 +12,7 @@ record World(
         AddressIndex addressIndex,
         Wires wires,
         SharedCores sharedCores,
+        SharedCores returnedCores,
         SharedRouterInfos routerInfos,
         Inspector inspector) {
     static World of(Plan plan, Settings settings) {
@@ -24,6 +25,7 @@ record World(
                 addresses,
                 addressIndex,
                 new Wires(plan),
+                new SharedCores(plan.scenario()),
                 new SharedCores(plan.scenario()),
                 routerInfos,
                 new Inspector(addressIndex.addresses()));
