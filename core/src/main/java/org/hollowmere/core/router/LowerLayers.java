@@ -69,6 +69,7 @@ record LowerLayers(
                 setup.network(),
                 forwarder,
                 List.copyOf(introducers()),
+                saved.passedChecks(),
                 proxies,
                 () -> backups.get().flatMap(PeerBackups::answerThroughProxy),
                 relay -> backups.get().stream().flatMap(held -> held.signersNaming(relay)),

@@ -3,10 +3,15 @@ package org.hollowmere.core.router;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.netdb.membership.PassedChecks;
 import org.hollowmere.core.netdb.membership.Reachability;
+import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.tunnel.path.SavedGuards;
+import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -16,15 +21,26 @@ import org.hollowmere.core.wire.WireWriter;
  *
  * @param peerLists as {@link org.hollowmere.core.backup.PeerBackups} saved them
  */
-record SavedPeers(SavedGuards guards, List<Contact> peers, Reachability reachability, byte[] peerLists) {
-    private static final int VERSION = 5;
-    /** It lacks the guards' counts of failures. */
+record SavedPeers(
+        SavedGuards guards,
+        List<Contact> peers,
+        Reachability reachability,
+        byte[] peerLists,
+        PassedChecks passedChecks) {
+    private static final int VERSION = 6;
+    /** It lacks the checks that were passed. */
+    private static final int WITHOUT_CHECKS = 5;
+    /** It lacks the guards' counts of failures too. */
     private static final int WITHOUT_COUNTS = 4;
     /** It lacks their times too. */
     private static final int WITHOUT_TIMES = 3;
 
     private static final SavedPeers NONE =
             new SavedPeers(SavedGuards.NONE, List.of(), Reachability.UNKNOWN, new byte[0]);
+
+    SavedPeers(SavedGuards guards, List<Contact> peers, Reachability reachability, byte[] peerLists) {
+        this(guards, peers, reachability, peerLists, PassedChecks.NONE);
+    }
 
     static SavedPeers read(byte[] bytes) {
         try {
@@ -34,16 +50,37 @@ record SavedPeers(SavedGuards guards, List<Contact> peers, Reachability reachabi
             SavedGuards guards = readGuards(in, version);
             var peers = new ArrayList<Contact>();
             for (int count = in.u8(); count > 0; count--) peers.add(Contact.read(in));
-            return in.end(new SavedPeers(guards, peers, in.oneOf(Reachability.values()), in.blob()));
+            return in.end(new SavedPeers(
+                    guards,
+                    peers,
+                    in.oneOf(Reachability.values()),
+                    in.blob(),
+                    version > WITHOUT_CHECKS ? PassedChecks.read(in) : PassedChecks.NONE));
         } catch (Malformed _) {
             return NONE;
         }
     }
 
     /** Drops contacts that can never be dialled, which would otherwise stay in the guard sample indefinitely. */
-    SavedPeers keepingOnly(Predicate<Contact> dialable) {
+    SavedPeers keepingDialable(Internet internet, Crypto crypto) {
+        Predicate<Contact> dialable = peer -> internet.mayDial(peer.endpoint())
+                && (passedChecks.has(peer.id().reveal(), crypto)
+                        || crypto.isSigningKey(peer.id().reveal()));
         return new SavedPeers(
-                guards.keepingOnly(dialable), peers.stream().filter(dialable).toList(), reachability, peerLists);
+                guards.keepingOnly(dialable),
+                peers.stream().filter(dialable).toList(),
+                reachability,
+                peerLists,
+                passedChecks);
+    }
+
+    /** Notes that its peers' keys are valid, and these floodfills. A list of relays may be meant for us alone, so it is left out. */
+    SavedPeers vouchingFor(List<RouterInfo> floodfills, Seed identity, Crypto crypto) {
+        var valid = new ArrayList<byte[]>();
+        for (Contact guard : guards.contacts()) valid.add(guard.id().reveal());
+        for (Contact peer : peers) valid.add(peer.id().reveal());
+        for (RouterInfo floodfill : floodfills) valid.add(floodfill.toBytes());
+        return new SavedPeers(guards, peers, reachability, peerLists, PassedChecks.of(valid, identity, crypto));
     }
 
     byte[] toBytes() {
@@ -58,7 +95,9 @@ record SavedPeers(SavedGuards guards, List<Contact> peers, Reachability reachabi
         }
         out.u32(guards.nextExchangeAt() / 1000).u8(peers.size());
         for (Contact peer : peers) peer.write(out);
-        return out.u8(reachability.ordinal()).blob(peerLists).toBytes();
+        return passedChecks
+                .write(out.u8(reachability.ordinal()).blob(peerLists))
+                .toBytes();
     }
 
     private static SavedGuards readGuards(WireReader in, int version) throws Malformed {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.netdb.membership.PassedChecks;
 import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.tunnel.path.SavedGuards;
@@ -34,6 +35,27 @@ class SavedPeersTest {
                 .blob(new byte[0])
                 .toBytes();
         assertThat(SavedPeers.read(saved).guards()).isEqualTo(SavedGuards.of(List.of(guard)));
+    }
+
+    @Test
+    void aFileWithoutPassedChecksKeepsItsPeers() {
+        var out = new WireWriter().u8(5).u8(0).u32(0).u8(1);
+        byte[] saved = relay.write(out).u8(0).blob(new byte[0]).toBytes();
+        assertThat(SavedPeers.read(saved).peers()).containsExactly(relay);
+    }
+
+    @Test
+    void aPassedCheckCoversOnlyTheVeryBytes() {
+        var network = new VirtualNetwork(3, 0);
+        Machine floodfill = network.floodfills.getFirst();
+        byte[] valid = floodfill.netDb().floodfills().all().getFirst().toBytes();
+        PassedChecks passed = SavedPeers.read(floodfill.router().savedPeers()).passedChecks();
+        assertThat(passed.has(valid, network.crypto)).isTrue();
+        for (int at = 0; at < valid.length; at++) {
+            byte[] changed = valid.clone();
+            changed[at] ^= 1;
+            assertThat(passed.has(changed, network.crypto)).isFalse();
+        }
     }
 
     @Test

@@ -126,8 +126,8 @@ public final class ByzantineRouter implements Instruments {
     }
 
     @Override
-    public RouterInfo readRouterInfo(byte[] bytes, Crypto crypto) throws Malformed {
-        return witness.readRouterInfo(bytes, crypto);
+    public RouterInfo readRouterInfo(byte[] bytes, boolean passedBefore, Crypto crypto) throws Malformed {
+        return witness.readRouterInfo(bytes, passedBefore, crypto);
     }
 
     @Override

@@ -56,7 +56,7 @@ final class InProcessNetwork implements AutoCloseable, Instruments {
      * The routers share the router infos that one of them has verified, or thousands would spend minutes on signatures.
      */
     @Override
-    public RouterInfo readRouterInfo(byte[] bytes, Crypto crypto) throws Malformed {
+    public RouterInfo readRouterInfo(byte[] bytes, boolean passedBefore, Crypto crypto) throws Malformed {
         RouterInfo routerInfo = checked.get(ByteBuffer.wrap(bytes));
         if (routerInfo == null) {
             routerInfo = RouterInfo.read(bytes, crypto);

@@ -20,7 +20,6 @@ public record ShortIds(byte[] salt, List<Long> expected, List<Long> wanted) {
     /** So many fit in a frame, beside the digests of a whole table. */
     public static final int MAX_IN_QUESTION = 64;
 
-
     static ShortIds read(WireReader in) throws Malformed {
         return new ShortIds(in.bytes(SALT), readIds(in), readIds(in));
     }

@@ -74,6 +74,25 @@ class FullTableTest {
         assertThat(bytesOf(laptop, packets)).isLessThan(700_000);
     }
 
+    /** The table's checks were nearly a third of a restart's CPU. */
+    @Test
+    void aRestartChecksOnlyWhatIsNewAndStillFollowsTheVote() {
+        Machine relay = network.join(bootstrap());
+        millisToJoin(relay);
+        assertThat(relay.routerInfosChecked).isGreaterThan(FLOODFILLS);
+        for (int i = 0; i < 30; i++) replaceOne();
+        relay.routerInfosChecked = 0;
+        listsServed = 0;
+
+        relay.restart();
+        millisToJoin(relay);
+
+        assertThat(relay.netDb().floodfills().all()).isEqualTo(truth.all());
+        assertThat(relay.routerInfosChecked)
+                .isBetween(30, 30 + listsServed * MembershipSync.MAX_RELAYS)
+                .isLessThan(FLOODFILLS / 3);
+    }
+
     @Test
     void cardsThatWithholdTheRouterInfosOnlyCostItSeconds() {
         cards.forEach(card -> card.withholds = true);
