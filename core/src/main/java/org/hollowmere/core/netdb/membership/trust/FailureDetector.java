@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
@@ -34,6 +35,8 @@ public final class FailureDetector {
     private final Timers timers;
     private final PeerRpc peerRpc;
     private final FloodfillTable table;
+    private final BooleanSupplier isFloodfill;
+    private final SignsOfLife signsOfLife;
     private final Set<RouterId> checking = new HashSet<>();
     /** Those of {@link #checking} that enter the table if they answer. */
     private final Set<RouterId> admitting = new HashSet<>();
@@ -44,7 +47,9 @@ public final class FailureDetector {
     /** Contacted occasionally, so that the sides of a partition find each other again. */
     private final ExpiringMap<RouterId, RouterInfo> longDead;
 
-    public FailureDetector(Timers timers, PeerRpc peerRpc, FloodfillTable table) {
+    public FailureDetector(Timers timers, PeerRpc peerRpc, FloodfillTable table, BooleanSupplier isFloodfill) {
+        this.isFloodfill = isFloodfill;
+        signsOfLife = new SignsOfLife(timers);
         this.timers = timers;
         this.peerRpc = peerRpc;
         this.table = table;
@@ -67,16 +72,33 @@ public final class FailureDetector {
         longDead.remove(id);
     }
 
-    /** Adds a floodfill to the table if it answers a ping. */
+    /** Adds a floodfill to the table if it answers a ping, or {@linkplain SignsOfLife has returned}. */
     void admitIfAlive(RouterInfo routerInfo) {
+        if (sparesPings() && table.at(table.position(routerInfo)) == null && signsOfLife.showsReturn(routerInfo)) {
+            table.put(routerInfo);
+            return;
+        }
         if (justDied(routerInfo) || checking.size() >= MAX_AT_ONCE || !checking.add(routerInfo.id())) return;
         admitting.add(routerInfo.id());
         Pong.ask(peerRpc, routerInfo.contact(), pong -> {
             checking.remove(routerInfo.id());
             if (!admitting.remove(routerInfo.id())) return;
-            if (pong == null || !pong.floodfill()) justDead.put(routerInfo.id(), routerInfo);
-            else if (!table.isContested(routerInfo)) table.put(routerInfo);
+            if (pong == null || !pong.floodfill()) {
+                justDead.put(routerInfo.id(), routerInfo);
+            } else if (!table.isContested(routerInfo)) {
+                table.put(routerInfo);
+                if (sparesPings()) signsOfLife.onAnswered(routerInfo);
+            }
         });
+    }
+
+    void onReissued(RouterInfo former, RouterInfo routerInfo) {
+        if (sparesPings()) signsOfLife.onReissued(former, routerInfo);
+    }
+
+    /** Other routers ping only when their verifiers are silent. */
+    private boolean sparesPings() {
+        return isFloodfill.getAsBoolean() && table.isLarge();
     }
 
     void cancelAdmissions() {
@@ -84,6 +106,7 @@ public final class FailureDetector {
     }
 
     void declareDead(RouterInfo routerInfo) {
+        if (sparesPings()) signsOfLife.onRemoved(routerInfo);
         table.remove(routerInfo);
         justDead.put(routerInfo.id(), routerInfo);
         longDead.put(routerInfo.id(), routerInfo);
@@ -115,6 +138,7 @@ public final class FailureDetector {
             while (suspects.hasNext() && falseAlarms < MAX_FALSE_ALARMS && checking.size() < MAX_AT_ONCE) {
                 RouterInfo routerInfo = suspects.next();
                 if (alive.has(routerInfo.id())
+                        || (cause == Cause.REPORT && signsOfLife.isKnownAlive(routerInfo))
                         || !routerInfo.equals(table.at(table.position(routerInfo)))
                         || !checking.add(routerInfo.id())) {
                     continue;
@@ -134,6 +158,7 @@ public final class FailureDetector {
         private void onVerdict(RouterInfo routerInfo, boolean isAlive) {
             if (isAlive) {
                 alive.put(routerInfo.id(), true);
+                if (cause == Cause.REPORT && sparesPings()) signsOfLife.onAnswered(routerInfo);
                 falseAlarms++;
             } else {
                 declareDead(routerInfo);

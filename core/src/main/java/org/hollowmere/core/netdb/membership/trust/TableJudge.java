@@ -298,7 +298,9 @@ public final class TableJudge {
             if (trusted) table.put(routerInfo);
             else failureDetector.admitIfAlive(routerInfo);
         } else if (incumbent.id().equals(routerInfo.id())) {
-            if (routerInfo.issuedAt() > incumbent.issuedAt()) table.put(routerInfo);
+            if (routerInfo.issuedAt() <= incumbent.issuedAt()) return;
+            table.put(routerInfo);
+            failureDetector.onReissued(incumbent, routerInfo);
         } else if (trusted && arrivedTogether(incumbent) && routerInfo.winsTieWith(incumbent, 0)) {
             table.put(routerInfo);
         } else {

@@ -13,6 +13,9 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.LyingFloodfill;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
@@ -22,6 +25,7 @@ import org.hollowmere.core.netdb.membership.MembershipSync.Question;
 import org.hollowmere.core.netdb.membership.Registrars;
 import org.hollowmere.core.netdb.membership.ShortIds;
 import org.hollowmere.core.netdb.membership.relays.RelaySample;
+import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Machine;
@@ -35,7 +39,7 @@ import org.hollowmere.core.wire.WireReader;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** One real client among 2,400 scripted floodfills, which share a table and serve nothing else. */
+/** One real router among 2,400 scripted floodfills, which share a table and serve nothing else. */
 @Tag("slow")
 class FullTableTest {
     private static final int FLOODFILLS = 2_400;
@@ -51,6 +55,7 @@ class FullTableTest {
             Stream.generate(this::addFloodfill).limit(FLOODFILLS).toList().subList(0, 20);
 
     private int listsServed;
+    private boolean dialsBack;
 
     FullTableTest() {
         for (int i = 0; i < RELAYS; i++) {
@@ -230,6 +235,80 @@ class FullTableTest {
         assertThat(merges).isBetween(1, 12);
     }
 
+    /** Each ping is a handshake, and every floodfill would send one. */
+    @Test
+    void aFloodfillTakesOneThatReturnsWithoutAPing() {
+        FloodfillTable table = startFloodfill();
+        Peer returning = leave(table);
+        network.settle(returning.endpoint, new Dozing(returning));
+
+        RouterInfo reissued = returning.announceAt(returning.endpoint);
+        network.run(15_000);
+
+        assertThat(table.all()).contains(reissued);
+        assertThat(returning.pings).isZero();
+    }
+
+    @Test
+    void butOnlyOnceIfItNeverAnswers() {
+        FloodfillTable table = startFloodfill();
+        Peer ghost = leave(table);
+        RouterInfo first = ghost.announceAt(ghost.endpoint);
+        network.runUntil(() -> table.holds(first.contact()));
+        truth.remove(first);
+        network.runUntil(() -> !table.holds(first.contact()));
+
+        for (int second = 0; second < 700; second += 5) {
+            ghost.announceAt(ghost.endpoint);
+            network.run(5_000);
+            assertThat(table.holds(first.contact())).isFalse();
+        }
+    }
+
+    @Test
+    void andNeitherAtAnotherAddressNorByItsOldRouterInfo() {
+        FloodfillTable table = startFloodfill();
+        Peer gone = leave(table);
+        RouterInfo elsewhere = gone.announceAt(network.newSubnet());
+        truth.put(gone.routerInfo);
+
+        for (int second = 0; second < 60; second++) {
+            network.run(1_000);
+            assertThat(table.all()).doesNotContain(elsewhere, gone.routerInfo);
+        }
+    }
+
+    /** It used to ping it in every round, as did all others, until it was too busy to answer. */
+    @Test
+    void aFloodfillSeldomPingsALiveOneThatOthersLack() {
+        startFloodfill();
+        Peer suspect = List.copyOf(peers.values()).getLast();
+        truth.remove(suspect.routerInfo);
+        suspect.pings = 0;
+        network.run(120_000);
+        assertThat(suspect.pings).isBetween(2, 3);
+    }
+
+    /** Returns its table, once it no longer takes whatever it hears of. */
+    private FloodfillTable startFloodfill() {
+        dialsBack = true;
+        Machine floodfill = network.startFloodfill(Seed.generate(network.random), network.newSubnet());
+        floodfill.router().introduce(bootstrap());
+        network.run(70_000);
+        assertThat(floodfill.netDb().isFloodfill()).isTrue();
+        return floodfill.netDb().floodfills();
+    }
+
+    private Peer leave(FloodfillTable table) {
+        Peer leaving = List.copyOf(peers.values()).getLast();
+        assertThat(table.all()).contains(leaving.routerInfo);
+        network.evict(leaving.endpoint);
+        truth.remove(leaving.routerInfo);
+        network.runUntil(() -> !table.holds(leaving.routerInfo.contact()));
+        leaving.pings = 0;
+        return leaving;
+    }
+
     private Machine start() {
         Machine laptop = laptop();
         millisToJoin(laptop);
@@ -336,6 +415,7 @@ class FullTableTest {
         final List<Endpoint> registered = new ArrayList<>();
         List<RouterInfo> adds = List.of();
         List<RouterInfo> addsToWholeBuckets = List.of();
+        int pings;
         boolean withholds;
         boolean wasAskedForEntries;
 
@@ -343,14 +423,32 @@ class FullTableTest {
             super(FullTableTest.this.network, FullTableTest.this.network.newSubnet());
         }
 
+        /** Gives all other peers a newer router info with its key. */
+        RouterInfo announceAt(Endpoint at) {
+            RouterInfo reissued = RouterInfo.issue(
+                    network.crypto.signer(seed.reveal()),
+                    new Contact(routerInfo.id(), at, null),
+                    FloodfillPolicy.ALWAYS,
+                    100_000,
+                    routerInfo.issuedAt() + network.now(),
+                    network.crypto);
+            truth.put(reissued);
+            return reissued;
+        }
+
         @Override
         protected void onFrame(Link link, int type, WireReader body) throws Malformed {
+            if (type == NetDbFrame.PING) pings++;
             byte[] bytes = body.rest();
-            boolean wantsEntries = type == NetDbFrame.SYNC
-                    && Question.read(new WireReader(bytes, Long.BYTES, bytes.length - Long.BYTES))
-                                    .ids()
-                            == null;
-            if (!withholds || !wantsEntries) super.onFrame(link, type, new WireReader(bytes));
+            if (type == NetDbFrame.SYNC) {
+                var call = new WireReader(bytes);
+                byte[] dialBack = DialBack.packet(call.i64());
+                Question question = Question.read(call);
+                if (withholds && question.ids() == null) return;
+                if (dialsBack && question.wantsProbe())
+                    network.send(network.newSubnet(), link.endpoint(), dialBack, dialBack.length);
+            }
+            super.onFrame(link, type, new WireReader(bytes));
         }
 
         @Override
