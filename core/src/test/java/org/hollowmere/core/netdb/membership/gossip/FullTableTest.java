@@ -235,6 +235,17 @@ class FullTableTest {
         assertThat(merges).isBetween(1, 12);
     }
 
+    /** Short lists are fetched by the dozen. Each used to cause a merge of all. */
+    @Test
+    void aStartMergesItsListsOnlyAFewTimes() {
+        peers.values().forEach(peer -> peer.registered.removeIf(relay -> (relay.low() >> 16) % 5 != 0));
+        Machine relay = network.join(bootstrap());
+        millisToJoin(relay);
+        network.run(2_000);
+        assertThat(listsServed).isGreaterThan(40);
+        assertThat(relay.merges).isLessThan(10);
+    }
+
     /** Each ping is a handshake, and every floodfill would send one. */
     @Test
     void aFloodfillTakesOneThatReturnsWithoutAPing() {
