@@ -2,6 +2,7 @@ package org.hollowmere.core.netdb.membership.gossip;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.membership.MembershipSync.Question;
 import org.hollowmere.core.time.Timer;
@@ -44,15 +45,15 @@ final class Downloads {
 
         /** The call outlasts the wait for it, since its parts would use the line even if it had failed. */
         long failsAt() {
-            return Math.min(Math.max(silentAt, busyUntil) + DEADLINE_MILLIS, latest);
+            return Math.min(Math.max(silentAt, busyUntil) + DEADLINE_MILLIS + ownDelay.getAsLong(), latest);
         }
 
         private long deadline() {
-            return Math.min(deadline, latest);
+            return Math.min(deadline + ownDelay.getAsLong(), latest);
         }
 
         private long awaitedUntil() {
-            return Math.min(Math.max(silentAt, busyUntil), deadline());
+            return Math.min(Math.max(silentAt, busyUntil) + ownDelay.getAsLong(), deadline());
         }
 
         void end() {
@@ -62,6 +63,7 @@ final class Downloads {
     }
 
     private final Timers timers;
+    private final LongSupplier ownDelay;
     private final Timer wake;
     /** Each is an open call, and each that waits has come of one. */
     private final List<Download> open = new ArrayList<>();
@@ -70,7 +72,9 @@ final class Downloads {
 
     private long busyUntil = Long.MIN_VALUE;
 
-    Downloads(Timers timers) {
+    /** @param ownDelay how much longer everything takes because our own thread is behind */
+    Downloads(Timers timers, LongSupplier ownDelay) {
+        this.ownDelay = ownDelay;
         this.timers = timers;
         wake = timers.timer(this::wake);
     }

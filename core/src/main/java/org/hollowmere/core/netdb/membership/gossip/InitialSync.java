@@ -39,6 +39,7 @@ final class InitialSync {
     private record Pending(int slice, long subnet) {}
 
     private final Environment env;
+    private final PeerRpc peerRpc;
     private final FloodfillTable table;
     private final KnownPeers peers;
     private final SyncClient client;
@@ -50,6 +51,7 @@ final class InitialSync {
 
     private final ExpiringMap<RouterId, Boolean> silent;
     private long startedAt;
+    private long roundAt;
 
     /** @param onSlice must pass each on to the judge */
     InitialSync(
@@ -61,6 +63,7 @@ final class InitialSync {
             TableJudge judge,
             Consumer<Report> onSlice) {
         this.env = env;
+        this.peerRpc = peerRpc;
         this.table = table;
         this.peers = peers;
         this.client = client;
@@ -106,6 +109,8 @@ final class InitialSync {
         next.after(env.jitter(Math.clamp(age() / 10, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS)));
         // On a slow line the answers are only queued, and more of them would keep the table from ever arriving.
         if (client.isLineBusy()) return;
+        if (!pending.isEmpty() && env.now() < roundAt + peerRpc.ownDelayMillis()) return;
+        roundAt = env.now();
 
         var round = new Round();
         List<Contact> introducers = someOf(peers.shuffledIntroducers().stream());

@@ -79,7 +79,7 @@ public final class MembershipGossip {
     private final long startedAt;
     private long interval = MIN_INTERVAL_MILLIS;
     private int silentRounds;
-    private long roundAt;
+    private long roundAt = Long.MIN_VALUE;
     private long listAskedAt;
     private long compareAllAt = Long.MIN_VALUE;
     private long listsRefreshedAt = Long.MIN_VALUE;
@@ -158,8 +158,8 @@ public final class MembershipGossip {
     }
 
     private void round() {
-        long answersDueAt = roundAt + peerRpc.delayMillis();
-        if (silentRounds > 0 && env.now() < answersDueAt) {
+        long answersDueAt = roundAt + (silentRounds > 0 ? peerRpc.delayMillis() : peerRpc.ownDelayMillis());
+        if (env.now() < answersDueAt) {
             next.at(Math.min(answersDueAt, env.now() + MIN_INTERVAL_MILLIS));
             return;
         }
@@ -323,6 +323,7 @@ public final class MembershipGossip {
      */
     private void onCaughtUp() {
         next.after(env.jitter(MIN_INTERVAL_MILLIS / 2));
+        roundAt = env.now();
         listAskedAt = env.now();
         if (table.isSmall()) {
             fetchLists(RelaySample.MAX_GROUPS);

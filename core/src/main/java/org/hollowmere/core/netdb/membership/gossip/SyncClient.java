@@ -67,7 +67,7 @@ final class SyncClient {
         this.reader = reader;
         this.observer = observer;
         resolver = new IdResolver(env, table);
-        downloads = new Downloads(env.timers());
+        downloads = new Downloads(env.timers(), peerRpc::ownDelayMillis);
     }
 
     /**
@@ -235,7 +235,7 @@ final class SyncClient {
         }
 
         boolean isOverdue() {
-            return env.now() >= overdueAt;
+            return env.now() - peerRpc.ownDelayMillis() >= overdueAt;
         }
 
         private void complete(Answer answer) {

@@ -25,6 +25,11 @@ public class PeerRpc {
     /** A handshake, a question, and one of them again. */
     private static final int LATE_ROUND_TRIPS = 3;
 
+    /** A call waits for our own thread to dial, to ask, and to read the answer, which may be behind others. */
+    private static final int OWN_TURNS = 4;
+
+    private static final long MAX_OWN_DELAY_MILLIS = 15_000;
+
     private static final long BEHIND_MILLIS = 100;
 
     /** Each call has exactly one answer or failure. A malformed answer is a failure. */
@@ -117,7 +122,15 @@ public class PeerRpc {
 
     /** How much longer than usual a live peer may take just now. */
     public long delayMillis() {
-        return LATE_ROUND_TRIPS * links.load().worstDelayMillis();
+        return LATE_ROUND_TRIPS * links.load().worstDelayMillis() + ownDelayMillis();
+    }
+
+    /**
+     * The part of that which is due to our own thread's being short of CPU. Asking others meanwhile would bring no answer
+     * sooner, and their handshakes and answers would put the thread further behind.
+     */
+    public long ownDelayMillis() {
+        return Math.min(OWN_TURNS * links.load().lag().latestMillis(), MAX_OWN_DELAY_MILLIS);
     }
 
     public boolean isUplinkBacklogged() {

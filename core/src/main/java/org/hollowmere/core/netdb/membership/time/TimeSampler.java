@@ -67,6 +67,7 @@ public final class TimeSampler {
 
     private long checkedAt = Long.MIN_VALUE;
     private long followedUpAt = Long.MIN_VALUE;
+    private long roundAt = Long.MIN_VALUE;
     private int warnings;
     /** When peers last set or confirmed the time. Earlier pings had their say in that, and give no warning. */
     private long settledAt = Long.MIN_VALUE;
@@ -127,7 +128,9 @@ public final class TimeSampler {
     private void round() {
         settle();
         long undecidedUntil = clock.undecidedUntil(quorum());
-        if (undecidedUntil == Timers.NEVER) {
+        boolean mayBeUnread = !asking.isEmpty() && env.now() < roundAt + peerRpc.ownDelayMillis();
+        if (undecidedUntil == Timers.NEVER && !mayBeUnread) {
+            roundAt = env.now();
             askSome(clock.isSynchronised() && clock.sampleCount() >= NetworkClock.QUORUM ? 1 : ASK_AT_ONCE);
         }
         next.after(env.jitter(clock.isSynchronised() ? REFRESH_MILLIS : ROUND_MILLIS));

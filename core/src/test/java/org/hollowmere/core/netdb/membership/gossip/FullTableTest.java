@@ -246,6 +246,20 @@ class FullTableTest {
         assertThat(relay.merges).isLessThan(10);
     }
 
+    /** It used to take its own lag for others' silence, and ask more of them in each turn, which made the turns longer. */
+    @Test
+    void aStarvedRouterAsksFewMoreThanAnyOther() {
+        List<VirtualNetwork.Packet> packets = network.capture();
+        Machine quick = network.join(bootstrap());
+        millisToJoin(quick);
+        network.evict(quick.endpoint);
+        Machine starved = network.join(bootstrap());
+        network.settle(starved.endpoint, new Starved(starved));
+
+        assertThat(millisToJoin(starved)).isLessThan(30_000);
+        assertThat(bytesOf(starved, packets)).isLessThan(2 * bytesOf(quick, packets));
+    }
+
     /** Each ping is a handshake, and every floodfill would send one. */
     @Test
     void aFloodfillTakesOneThatReturnsWithoutAPing() {
@@ -396,6 +410,34 @@ class FullTableTest {
                 freeAt = network.now() + 8L * queue.element().bytes().length / kbit;
                 machine.hear(queue.remove());
             }
+            machine.turn();
+        }
+    }
+
+    /** A thread that seldom gets a core, and then reads as many packets as the daemon does. */
+    private final class Starved implements VirtualNetwork.Resident {
+        private static final int PACKETS_PER_TURN = 128;
+        private static final long TURN_MILLIS = 1_400;
+
+        private final Machine machine;
+        private final Queue<VirtualNetwork.Packet> unread = new ArrayDeque<>();
+        private long turnAt;
+
+        Starved(Machine machine) {
+            this.machine = machine;
+        }
+
+        @Override
+        public void hear(VirtualNetwork.Packet packet) {
+            unread.add(packet);
+        }
+
+        @Override
+        public void turn() {
+            if (network.now() < turnAt) return;
+            turnAt = network.now() + TURN_MILLIS;
+            machine.router().reportLag(TURN_MILLIS);
+            for (int i = 0; i < PACKETS_PER_TURN && !unread.isEmpty(); i++) machine.hear(unread.remove());
             machine.turn();
         }
     }
