@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.hollowmere.core.env.Environment;
@@ -58,6 +59,7 @@ public final class FloodfillTable {
     private int medianEighth = -1;
 
     private Runnable onChanged = () -> {};
+    private Consumer<RouterInfo> onRemoved = _ -> {};
 
     /** The subnets in which a floodfill has lately come or gone. Null while the table is first filled. */
     private @Nullable ExpiringMap<Long, Boolean> recentChanges;
@@ -118,6 +120,10 @@ public final class FloodfillTable {
     /** The listener is called in the middle of a change, so it must not use the table. */
     public void onChanged(Runnable listener) {
         onChanged = listener;
+    }
+
+    void onRemoved(Consumer<RouterInfo> listener) {
+        onRemoved = listener;
     }
 
     /** Called once the initial sync is complete. Later calls do nothing. */
@@ -216,6 +222,7 @@ public final class FloodfillTable {
         System.arraycopy(routerInfos, index + 1, routerInfos, index, --size - index);
         System.arraycopy(positions, index + 1, positions, index, size - index);
         onCameOrWent(position);
+        onRemoved.accept(routerInfo);
         onChanged.run();
     }
 

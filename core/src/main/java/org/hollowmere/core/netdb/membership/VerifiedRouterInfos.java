@@ -36,6 +36,8 @@ public final class VerifiedRouterInfos implements MembershipSync.RouterInfoReade
         this.verifier = verifier;
         relays = new ExpiringMap<>(timers, REMEMBER_MILLIS, RELAYS);
         floodfills = new ExpiringMap<>(timers, REMEMBER_MILLIS, FLOODFILLS);
+        // After a partition, most of the table may come back.
+        table.onRemoved(gone -> floodfills.put(ByteBuffer.wrap(gone.toBytes()), gone));
     }
 
     @Override

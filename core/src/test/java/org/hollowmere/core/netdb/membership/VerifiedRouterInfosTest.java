@@ -75,6 +75,16 @@ class VerifiedRouterInfosTest {
     }
 
     @Test
+    void norIsOneThatHasLatelyLeftIt() throws Malformed {
+        RouterInfo held = floodfill(1);
+        table.put(held);
+        table.remove(held);
+        timers.advance(60_000);
+        assertThat(reader.read(held.toBytes().clone())).isSameAs(held);
+        assertThat(checks).isZero();
+    }
+
+    @Test
     void aChangeToAnyByteOfAKnownOneIsRefused() throws Malformed {
         reader.read(card.toBytes().clone());
 

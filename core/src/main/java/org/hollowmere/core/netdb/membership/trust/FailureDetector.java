@@ -22,6 +22,11 @@ public final class FailureDetector {
     /** A check stops after this many suspects prove alive, so a false report costs only a few pings. */
     private static final int MAX_FALSE_ALARMS = 4;
 
+    /** Of floodfills that come back together, at least so many are pinged, and at least one in so many. */
+    private static final int MIN_SAMPLE = 4;
+
+    private static final int MAX_GROUP = 16;
+
     /**
      * Why floodfills are pinged. Except after a peer's report, a timeout counts only if another peer was heard
      * meanwhile.
@@ -76,8 +81,27 @@ public final class FailureDetector {
     void admitIfAlive(RouterInfo routerInfo) {
         if (sparesPings() && table.at(table.position(routerInfo)) == null && signsOfLife.showsReturn(routerInfo)) {
             table.put(routerInfo);
-            return;
+        } else {
+            admitWith(routerInfo, List.of());
         }
+    }
+
+    /** Whether it was lately removed, and its place is still free. */
+    boolean isBack(RouterInfo routerInfo) {
+        return signsOfLife.wasRemoved(routerInfo) && table.at(table.position(routerInfo)) == null;
+    }
+
+    /**
+     * Pings a sample of floodfills that are said to be {@linkplain #isBack back}, as thousands are after a partition. Each that
+     * answers brings its group along. The order must be random, so that whoever names dead ones cannot choose the sample.
+     */
+    void admitBySample(List<RouterInfo> shuffled) {
+        int size = Math.clamp(shuffled.size() / MIN_SAMPLE, 1, MAX_GROUP);
+        for (int i = 0; i < shuffled.size(); i += size)
+            admitWith(shuffled.get(i), shuffled.subList(i + 1, Math.min(i + size, shuffled.size())));
+    }
+
+    private void admitWith(RouterInfo routerInfo, List<RouterInfo> group) {
         if (justDied(routerInfo) || checking.size() >= MAX_AT_ONCE || !checking.add(routerInfo.id())) return;
         admitting.add(routerInfo.id());
         Pong.ask(peerRpc, routerInfo.contact(), pong -> {
@@ -88,6 +112,9 @@ public final class FailureDetector {
             } else if (!table.isContested(routerInfo)) {
                 table.put(routerInfo);
                 if (sparesPings()) signsOfLife.onAnswered(routerInfo);
+                for (RouterInfo other : group) {
+                    if (isBack(other) && !justDied(other) && signsOfLife.takeAtItsWord(other)) table.put(other);
+                }
             }
         });
     }

@@ -11,7 +11,7 @@ import org.hollowmere.core.time.Timers;
  *
  * <p>A newer router info stands for an answer, as a higher incarnation number does in SWIM. It shows only that the key's
  * owner lives, and not that it still has the address. So it counts only for a router that was in the table at that address,
- * and only once in a while.
+ * and only once in a while. The same holds for one that is taken back because another of its group has answered.
  */
 final class SignsOfLife {
     /** Until an arrival has spread, peers that lack the floodfill have only not heard of it. */
@@ -19,7 +19,7 @@ final class SignsOfLife {
 
     private static final long REMEMBER_MILLIS = 600_000;
     /** Beyond that, the oldest are pinged like any other. */
-    private static final int MAX_FLOODFILLS = 2_048;
+    private static final int MAX_FLOODFILLS = 4_096;
 
     private final ExpiringMap<RouterId, Boolean> alive;
     private final ExpiringMap<RouterId, RouterInfo> removed;
@@ -54,11 +54,22 @@ final class SignsOfLife {
     /** Returns whether it counts as an answer. */
     boolean onReissued(RouterInfo former, RouterInfo routerInfo) {
         if (!routerInfo.isSameRouter(former) || routerInfo.issuedAt() <= former.issuedAt()) return false;
+        if (!takeAtItsWord(routerInfo)) return false;
+        onAnswered(routerInfo);
+        return true;
+    }
+
+    /** Whether this very router info was lately removed, and could be taken back without a ping. */
+    boolean wasRemoved(RouterInfo routerInfo) {
+        return routerInfo.equals(removed.get(routerInfo.id()));
+    }
+
+    /** False if it has had its turn. */
+    boolean takeAtItsWord(RouterInfo routerInfo) {
         // Forgetting one early would let it count again.
         if (takenAtTheirWord.has(routerInfo.id()) || takenAtTheirWord.isFull()) return false;
         takenAtTheirWord.put(routerInfo.id(), true);
         removed.remove(routerInfo.id());
-        onAnswered(routerInfo);
         return true;
     }
 }

@@ -281,7 +281,12 @@ public final class TableJudge {
     }
 
     private void apply(Claim claim, boolean trusted) {
-        for (RouterInfo added : claim.added) learn(added, trusted);
+        var back = new ArrayList<RouterInfo>();
+        for (RouterInfo added : claim.added) {
+            if (!trusted && failureDetector.isBack(added)) back.add(added);
+            else learn(added, trusted);
+        }
+        if (!back.isEmpty()) failureDetector.admitBySample(env.sample(back, back.size()));
         failureDetector.check(env.sample(claim.missing, claim.missing.size()), FailureDetector.Cause.REPORT);
     }
 

@@ -303,6 +303,31 @@ class FullTableTest {
         }
     }
 
+    @Test
+    void afterAPartitionAFloodfillPingsOnlyASample() {
+        FloodfillTable table = startFloodfill();
+        List<Peer> apart = leave(table, 400);
+        for (Peer peer : apart) {
+            network.settle(peer.endpoint, new Dozing(peer));
+            truth.put(peer.routerInfo);
+        }
+
+        network.runUntil(() -> table.size() > FLOODFILLS);
+
+        assertThat(apart.stream().mapToInt(peer -> peer.pings).sum()).isLessThan(apart.size() / 4);
+    }
+
+    @Test
+    void andTakesNoneBackIfTheSampleIsSilent() {
+        FloodfillTable table = startFloodfill();
+        List<Peer> dead = leave(table, 400);
+        dead.forEach(peer -> truth.put(peer.routerInfo));
+        for (int second = 0; second < 60; second++) {
+            network.run(1_000);
+            assertThat(dead).noneMatch(peer -> table.holds(peer.routerInfo.contact()));
+        }
+    }
+
     /** It used to ping it in every round, as did all others, until it was too busy to answer. */
     @Test
     void aFloodfillSeldomPingsALiveOneThatOthersLack() {
@@ -325,12 +350,18 @@ class FullTableTest {
     }
 
     private Peer leave(FloodfillTable table) {
-        Peer leaving = List.copyOf(peers.values()).getLast();
-        assertThat(table.all()).contains(leaving.routerInfo);
-        network.evict(leaving.endpoint);
-        truth.remove(leaving.routerInfo);
-        network.runUntil(() -> !table.holds(leaving.routerInfo.contact()));
-        leaving.pings = 0;
+        return leave(table, 1).getFirst();
+    }
+
+    private List<Peer> leave(FloodfillTable table, int count) {
+        List<Peer> leaving = List.copyOf(peers.values()).subList(FLOODFILLS - count, FLOODFILLS);
+        for (Peer peer : leaving) {
+            assertThat(table.holds(peer.routerInfo.contact())).isTrue();
+            network.evict(peer.endpoint);
+            truth.remove(peer.routerInfo);
+            peer.pings = 0;
+        }
+        network.runUntil(() -> leaving.stream().noneMatch(peer -> table.holds(peer.routerInfo.contact())));
         return leaving;
     }
 
