@@ -62,6 +62,7 @@ public final class Checker {
         });
         LinkageCheck.check(network, timeline, tunnels, findings);
         FreshnessCheck.check(network, findings);
+        AbsenceCheck.check(network, timeline, findings);
         AdmissionCheck.check(network, timeline, findings);
         collapse.judge(findings);
         bursts.judge(findings);

@@ -1,11 +1,15 @@
 package org.hollowmere.lab.check;
 
-/** The five promises, and that a network which is large enough forms at all, under the names that reports give them. */
+/**
+ * The five promises, under the names that reports give them. Besides those, a network that is large enough forms at all,
+ * and an address that is called absent is so.
+ */
 public enum Promise {
     DELIVERY,
     LINKAGE,
     FRESHNESS,
     RESTART,
     ADMISSION,
-    FORMATION
+    FORMATION,
+    ABSENCE
 }

@@ -25,6 +25,9 @@ final class DestinationRecorder implements Instruments.OfDestination {
     /** A tunnel may still be used, or named in a lease set, for a while after it has left service. */
     private static final long REMEMBER_MS = 90_000;
 
+    /** Several replicas may acknowledge one round. */
+    private static final long ROUND_MS = 4_000;
+
     private final int destination;
     private final HistoryWriter history;
     private final Names names;
@@ -35,6 +38,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
     private final Tracing tracing;
     private final List<Path> paths = new ArrayList<>(6);
     private final Exposures exposures = new Exposures();
+    private long renewedAt = Long.MIN_VALUE;
 
     private static final class Path {
         final int tunnel;
@@ -171,14 +175,25 @@ final class DestinationRecorder implements Instruments.OfDestination {
     }
 
     @Override
+    public void onAcknowledged() {
+        if (now() < renewedAt + ROUND_MS) return;
+        renewedAt = now();
+        history.add(Kind.RENEWED, destination, renewedAt);
+    }
+
+    @Override
     public void onResolved(Address address, LeaseSet leaseSet, long requestedAt, boolean cached) {
         int target = names.destinationIn(address, leaseSet.slot());
         if (target == NOBODY) return;
         long firstExpiry = Long.MAX_VALUE;
         for (Lease lease : leaseSet.leases()) firstExpiry = Math.min(firstExpiry, lease.expiresAt() - time.unixZero());
-        long now = now();
-        long took = Math.max(0, now - (requestedAt - time.monotonicZero()));
-        history.add(Kind.RESOLVED, target, now, destination, took, bit(cached), leaseSet.version(), firstExpiry);
+        long took = since(requestedAt);
+        history.add(Kind.RESOLVED, target, now(), destination, took, bit(cached), leaseSet.version(), firstExpiry);
+    }
+
+    @Override
+    public void onNotFound(Address address, long requestedAt) {
+        history.add(Kind.DENIED, destination, now(), names.destination(address), since(requestedAt));
     }
 
     /** Not history, but a driver needs it to find the hot destinations' floodfills. */
@@ -195,6 +210,10 @@ final class DestinationRecorder implements Instruments.OfDestination {
     private @Nullable Path path(int tunnel) {
         for (Path path : paths) if (path.tunnel == tunnel) return path;
         return null;
+    }
+
+    private long since(long monotonic) {
+        return Math.max(0, now() - (monotonic - time.monotonicZero()));
     }
 
     private long now() {

@@ -107,7 +107,9 @@ public enum Kind {
     HOST_FAULT(Subject.HOST, word("kind", HostFault.class), number("until")),
     MACHINE(
             Subject.HOST,
-            Arrays.stream(Gauge.values()).map(gauge -> number(code(gauge))).toArray(Field[]::new));
+            Arrays.stream(Gauge.values()).map(gauge -> number(code(gauge))).toArray(Field[]::new)),
+    RENEWED(Subject.DESTINATION),
+    DENIED(Subject.DESTINATION, number("target"), number("took_ms"));
 
     /** The columns that every row starts with. */
     public static final int WHO = 0;

@@ -250,6 +250,33 @@ class CheckerTest {
         assertThat(run.report().get("exit_code").asInt()).isZero();
     }
 
+    @Test
+    void catchesNotFoundOfAPublishedAddress() throws IOException {
+        run.add(Kind.RENEWED, 9, -29_000);
+        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
+        assertStories("absence", "was told that destination 9 (router 9) is not online");
+    }
+
+    @Test
+    void alsoJustAfterARestart() throws IOException {
+        restart(9, -4_000);
+        run.add(Kind.RENEWED, 9, -1);
+        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
+        run.add(Kind.PROBED, 9, 2_000);
+        assertStories("absence", "is not online");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-31000, 200000", "1, 200000", "-1000, -500"})
+    void butNotOfOneThatHasLapsedOrIsNewOrDead(long renewedAt, long killedAt) throws IOException {
+        run.add(Kind.RENEWED, 9, renewedAt);
+        history.killed(killedAt, 9);
+        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
+        JsonNode report = run.report();
+        assertThat(report.get("stories")).isEmpty();
+        assertThat(report.at("/checked/absence").asInt()).isOne();
+    }
+
     private void endConversations(int failed, Reason reason, int delivered) {
         for (int destination : List.of(1, 9)) run.add(Kind.READY, destination, -110_000);
         for (int conversation = 0; conversation < failed + delivered; conversation++) {

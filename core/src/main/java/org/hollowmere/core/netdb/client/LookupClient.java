@@ -284,8 +284,12 @@ public final class LookupClient {
             pending.remove(query);
             for (Waiter waiter : waiters) {
                 // The denials may be older than a request that joined, and the address may have come online in between.
-                if (failure == Failure.NOT_FOUND && waiter.requestedAt > startedAt) begin(address, waiter);
-                else waiter.listener.onFailed(failure);
+                if (failure == Failure.NOT_FOUND && waiter.requestedAt > startedAt) {
+                    begin(address, waiter);
+                    continue;
+                }
+                if (failure == Failure.NOT_FOUND) observer.onNotFound(address, waiter.requestedAt);
+                waiter.listener.onFailed(failure);
             }
         }
 
