@@ -39,7 +39,6 @@ Written by `scripts/journal-index`.
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A source whose cards may all be far ends has no safe way](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
-- [An unlisted router's address can be called offline while it is online](unlisted-address-is-not-found.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Two programs that run at once can date each other's calls, where there is no keyring](witnesses-are-forgotten.md)
@@ -901,6 +900,7 @@ Written by `scripts/journal-index`.
 - [A personal router said "not found" without asking its cards](unasked-cards-false-denial.md)
 - [A tip without a receipt was shown after the next one](unconfirmed-tip-shown-last.md)
 - [Strangers captured a router whose bootstrap peers were silent](uninvited-peers.md)
+- [An unlisted router's address could be called offline while it was online](unlisted-address-is-not-found.md)
 - [A desk that an earlier version made, and never opened, warns falsely of lost mail](unopened-desk-warns-after-upgrade.md)
 - [A keyed message that was shown while the hosts were full could come again after its ack](unpinned-copy-comes-again.md)
 - [A reader at a router that does not publish was not shown what another router stored](unpublished-reader-never-sees-mail.md)

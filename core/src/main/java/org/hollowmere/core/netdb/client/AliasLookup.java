@@ -87,7 +87,7 @@ final class AliasLookup {
         // Those that have just become the nearest may have said no while they were not.
         return table.isSettledAround(position)
                 && 2 * denials(nearest) > nearest.size()
-                && denials(ReplicaOrder.witnesses(table, position, nearest)) > 0;
+                && ReplicaOrder.isDeniedInCommon(table, position, nearest, replica -> saidNo.contains(replica.id()));
     }
 
     private long denials(List<RouterInfo> among) {

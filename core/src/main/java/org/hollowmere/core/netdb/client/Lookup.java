@@ -139,8 +139,7 @@ final class Lookup {
         long age = Math.min(env.now(), heldSince) - startedAt - heldMillis;
         boolean overdue = env.now() - startedAt >= RestartTimers.LOOKUP_TIMEOUT;
         if (listener.completeWithKnownRecord()) stop();
-        else if (env.now() >= deniedAt()
-                || (age >= WAIT_FOR_THE_SILENT_MILLIS && candidates.isDeniedByAllWhoAnswer(this::isReachable))) deny();
+        else if (env.now() >= deniedAt() || (age >= WAIT_FOR_THE_SILENT_MILLIS && isDeniedByAllWhoAnswer())) deny();
         else if (age >= RestartTimers.LOOKUP_TIMEOUT || (overdue && !listener.keepPatientCallers())) giveUp();
         else askAgain();
     }
@@ -309,7 +308,17 @@ final class Lookup {
 
     /** When the lookup ends as not found, unless a record arrives first. */
     private long deniedAt() {
-        return candidates.isDeniedByEnough() ? candidates.allAnswersDueAt(this::isReachable) : Timers.NEVER;
+        return candidates.isDeniedByEnough() && isDeniedInCommon()
+                ? candidates.allAnswersDueAt(this::isReachable)
+                : Timers.NEVER;
+    }
+
+    private boolean isDeniedByAllWhoAnswer() {
+        return candidates.isDeniedByAllWhoAnswer(this::isReachable) && isDeniedInCommon();
+    }
+
+    private boolean isDeniedInCommon() {
+        return candidates.isDeniedInCommon(table, key.revealPrefix());
     }
 
     /**

@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.client;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -7,11 +8,14 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.tunnel.path.RelayRoles;
 
 /**
  * The order in which floodfills are chosen as replicas and queried: nearest first, skipping those that may be guards.
- * In a small table, routers can disagree about which those are. The order then starts with a few floodfills that nobody
- * skips, so that a reader's choice always overlaps the publisher's.
+ *
+ * <p>In a small table, routers can disagree for good about whom to skip, since each places the roles by the relays that it
+ * knows. But each skips only floodfills below some position. So the order starts with a few <i>common replicas</i> among
+ * the highest, which follow from the table alone, and only they can prove a record absent.
  */
 public final class ReplicaOrder {
     /** If this many hold a record, the other replicas cannot form a quorum to deny it. */
@@ -20,6 +24,9 @@ public final class ReplicaOrder {
     /** From this many subnets on, relay roles keep floodfills from being drawn as guards. */
     private static final int LARGE_TABLE = 64;
 
+    /** Far ends are a third of the relays. A router that takes some for dead may leave so many floodfills fewer. */
+    private static final int MARGIN = 4;
+
     private ReplicaOrder() {}
 
     public static boolean isLarge(FloodfillTable table) {
@@ -27,13 +34,18 @@ public final class ReplicaOrder {
     }
 
     /**
-     * The floodfills of which one must be among those that deny an alias. A reader that skips more of a small table than
-     * the owner does reaches others, which never held it.
+     * Whether most of the common replicas deny a record. A quorum of the others may all be floodfills that its owner skips.
+     * In a large table nobody skips any by role, so all replicas are common.
+     *
+     * @param inOrder the reader's choice. What it skips by role is lower than the rest, so an owner needs that least.
      */
-    static List<RouterInfo> witnesses(FloodfillTable table, long position, List<RouterInfo> inOrder) {
-        if (isLarge(table)) return inOrder;
-        List<RouterInfo> nearest = table.closest(position, Replication.REPLICAS);
-        return inOrder.stream().limit(SHARED).filter(nearest::contains).toList();
+    static boolean isDeniedInCommon(
+            FloodfillTable table, long position, List<RouterInfo> inOrder, Predicate<RouterInfo> denies) {
+        if (isLarge(table)) return true;
+        List<RouterInfo> nearestFirst = table.closest(position, table.subnetCount());
+        List<RouterInfo> common =
+                common(table, nearestFirst).filter(inOrder::contains).toList();
+        return 2 * common.stream().filter(denies).count() > common.size();
     }
 
     /** {@code neverGuard} is true of a floodfill whose role keeps it from being a guard. */
@@ -48,12 +60,25 @@ public final class ReplicaOrder {
             List<RouterInfo> nearest = table.closest(position, count);
             if (nearest.stream().noneMatch(routerInfo -> mayBeGuard.test(routerInfo.contact()))) return nearest;
         }
-        List<RouterInfo> permitted = table.closest(position, table.subnetCount()).stream()
-                .filter(routerInfo -> !mayBeGuard.test(routerInfo.contact()))
+        List<RouterInfo> nearestFirst = table.closest(position, table.subnetCount());
+        Predicate<RouterInfo> isPermitted = routerInfo -> !mayBeGuard.test(routerInfo.contact());
+        // While the common ones are dead and still in the table, those whose role is the safest stand in.
+        Stream<RouterInfo> safest = nearestFirst.stream()
+                .filter(isPermitted.and(routerInfo -> neverGuard.test(routerInfo.contact())))
+                .limit(SHARED);
+        Stream<RouterInfo> first = large ? Stream.of() : Stream.concat(common(table, nearestFirst), safest);
+        return Stream.concat(first, nearestFirst.stream())
+                .filter(isPermitted)
+                .distinct()
+                .limit(count)
                 .toList();
-        Stream<RouterInfo> shared = permitted.stream()
-                .filter(routerInfo -> neverGuard.test(routerInfo.contact()))
-                .limit(large ? 0 : SHARED);
-        return Stream.concat(shared, permitted.stream()).distinct().limit(count).toList();
+    }
+
+    private static Stream<RouterInfo> common(FloodfillTable table, List<RouterInfo> nearestFirst) {
+        List<RouterInfo> highest = nearestFirst.stream()
+                .sorted(Comparator.comparingLong(routerInfo -> -RelayRoles.positionAt(table.subnet(routerInfo))))
+                .limit(Math.max(SHARED, nearestFirst.size() / 3 - MARGIN))
+                .toList();
+        return nearestFirst.stream().filter(highest::contains).limit(SHARED);
     }
 }

@@ -374,8 +374,12 @@ public final class RelayRoles {
         return position(relay.endpoint(), internet);
     }
 
-    /** The low half of the place, because the high half decides which floodfills list a relay. */
     private static long position(Endpoint relay, Internet internet) {
-        return internet.place(relay) & (POSITIONS - 1);
+        return positionAt(internet.place(relay));
+    }
+
+    /** The low half of the place, because the high half decides which floodfills list a relay. */
+    public static long positionAt(long place) {
+        return place & (POSITIONS - 1);
     }
 }
