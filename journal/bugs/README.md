@@ -601,6 +601,7 @@ Written by `scripts/journal-index`.
 - [The test of the pages crashed now and then, at 55 seconds](pages-test-crashes.md)
 - [Parallel uploads on a narrow line were all accepted, and all timed out](parallel-uploads-all-time-out.md)
 - [An address with memory of its own reset the 43rd stalled reader](part-resets-readers-early.md)
+- [Routers that had just restarted were told that online addresses were offline](partial-table-is-denied.md)
 - [After a short partition of a small network, a desk called nobody for ten minutes](partition-stops-a-desk.md)
 - [A resent message can be shown after an ack that passed over it](passed-over-copy-comes-again.md)
 - [One failed read put zeros in a backup, in place of a sound chunk](passing-read-error-zeroes-a-backup.md)

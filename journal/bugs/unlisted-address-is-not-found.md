@@ -47,6 +47,8 @@ No check looked at `not_found`. The check `absence` now judges every lookup that
 Its first version took an address for published from its first publication on, and failed 3 of 60 seeds of `--explore --unlisted` (930010, 930034 and 930048). In each, the relays' lines had narrowed so far that the owner had no tunnel, or no renewal acknowledged, for about a minute.
 To a reader that is the same as an owner whose line is down. So the history now has the acknowledgements, and an address counts as published for 30 s after one.
 
+It also failed `regressions/9485.json`, with 25 lookups. Their readers were on the small side of a partition, whose floodfills had restarted during it, and so no longer knew that they were a minority. That is [a known limit](not-found-in-a-partition.md), and the check leaves out readers that were cut off.
+
 ## What the argument does not cover
 
 - An owner that gets no renewal through for a minute is called offline, as above.

@@ -7,7 +7,10 @@ import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.history.Kind;
 import org.hollowmere.lab.history.Table;
 
-/** No lookup ends as {@code not_found} if its address is online, and was published when it began. */
+/**
+ * No lookup ends as {@code not_found} if its address is online, and was published when it began. A partition excuses both
+ * of its sides: see journal/bugs/not-found-in-a-partition.md.
+ */
 final class AbsenceCheck {
     /** An acknowledgement counts for so long. It is also the time to publish again after being frozen or cut off. */
     private static final long PUBLISHED_MS = 30_000;
@@ -32,6 +35,7 @@ final class AbsenceCheck {
             long renewedAt = network.of(Kind.RENEWED).next(target, since);
             if (renewedAt > askedAt || timeline.isDisturbed(host, since, toldAt)) continue;
             int reader = denied.who(row);
+            if (timeline.wasIsolated(timeline.hostOf(reader), askedAt - PUBLISHED_MS, toldAt)) continue;
             String story = ("At %s, destination %d (router %d) was told that destination %d (router %d) is not online."
                             + " It was, and floodfills had acknowledged its record at %s.")
                     .formatted(at(toldAt), reader, timeline.hostOf(reader), target, host, at(renewedAt));

@@ -156,6 +156,10 @@ public final class Timeline {
         return any(router, from, to, spell -> spell.trouble == Trouble.DOWN) || nextDeath(router, from) <= to;
     }
 
+    boolean wasIsolated(int router, long from, long to) {
+        return any(router, from, to, spell -> spell.trouble == Trouble.ISOLATED);
+    }
+
     boolean wasPaused(int router, long from, long to) {
         return any(router, from, to, Spell::isPause);
     }
