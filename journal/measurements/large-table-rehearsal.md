@@ -109,6 +109,13 @@ The hosts withheld 15 to 20% of the mean calm machine, and up to 53% of one. The
 **The prediction** was right about the calm, and wrong about handshakes, which were a tenth at most. Checks of the table come first, and then the lists of relays, which nobody had suspected.
 While one of the five busiest addresses was down, requests to floodfills rose from 1,400 to 6,900 a second, although lookups did not rise.
 
+## The fourth rehearsal
+
+At `f5adcab2`, with the same seed, commands and faults. A restart now checks no router info again, lists of relays are merged in batches, a floodfill that returns is not pinged by all others, and routers rest only while their cores have little idle time.
+
+**The question:** do returning machines now recover, and does the benchmark's record of where the time goes work between machines?
+**The prediction:** the calm median wait is under 850 ms. Returning machines are full while they start their routers, and not afterwards. A tenth of the restarts miss 45 s, most of them in the partition, and under 5,000 messages fail.
+
 ## What this says of the full run
 
 **Its gates are not passed.** The rehearsal did not hold, and the busiest machine was at 81% while calm, where 55% is the limit.
