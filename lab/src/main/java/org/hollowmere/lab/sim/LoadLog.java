@@ -14,7 +14,7 @@ import org.hollowmere.lab.scenario.Plan;
 
 /**
  * Where cores are shared, writes a line of {@code load.jsonl} every five seconds: what each router that is up did in a second,
- * and what it was charged, in microseconds.
+ * and what it was charged, in microseconds. The line also has the {@link Utilisation}.
  */
 final class LoadLog implements Simulation.Watcher {
     private static final long EVERY_MILLIS = 5_000;
@@ -22,6 +22,7 @@ final class LoadLog implements Simulation.Watcher {
     private final Plan plan;
     private final Path file;
     private final StringBuilder lines = new StringBuilder();
+    private final Utilisation utilisation = new Utilisation();
     private Tally before = new Tally();
     private long beforeAt;
     private long dueAt;
@@ -64,6 +65,7 @@ final class LoadLog implements Simulation.Watcher {
         }
         simulation.newCounts().forEach((name, count) -> line.put(name, (double) count));
         line.replaceAll((_, total) -> Math.round(1e4 * total / routerSeconds) / 1e4);
+        line.putAll(utilisation.take(simulation.used(), now - beforeAt));
         line.put("until_s", (dueAt - plan.trafficStart()) / 1000.0);
         line.put("up", (double) up);
         line.put("slowdown", slowdowns / windows);

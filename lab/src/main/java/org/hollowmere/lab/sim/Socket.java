@@ -30,6 +30,7 @@ final class Socket {
 
     private Endpoint publicEndpoint;
     private long sent;
+    private long sentBytes;
     /** Packets that have not reached the downlink, in the order in which they will. */
     private @Nullable Packet arrivals;
 
@@ -51,6 +52,7 @@ final class Socket {
      */
     boolean send(long now, double readyAt, Endpoint to, byte[] bytes, int length, PacketQueue packetQueue) {
         if (length > Packet.MAX_LENGTH) throw new IllegalArgumentException("a packet of " + length + " bytes");
+        sentBytes += length + Line.IP_AND_UDP_HEADERS;
         double leavesAt = uplink.pass(readyAt, length, wires.upKbit(router, line.upKbit()));
         if (leavesAt < 0) return leavesAt != Shaper.QUEUE_FULL;
         int receiver = addresses.owner(to);
@@ -70,6 +72,11 @@ final class Socket {
         packet.arrivesAt = Math.max(now + 1, Math.round(leavesAt + journey));
         packetQueue.post(packet, now);
         return true;
+    }
+
+    /** All that was offered to the uplink, with the headers of IP and UDP. */
+    long sentBytes() {
+        return sentBytes;
     }
 
     /** Takes a packet that reaches the downlink in the coming window, or later. */

@@ -54,6 +54,20 @@ class SharedCoresTest {
     }
 
     @Test
+    void theBusiestThreadAndLineOfEachKindOfRouterAreLogged() throws Exception {
+        JsonNode usual = load("network.routers_per_core=1").get(2);
+        JsonNode slow = load("network.routers_per_core=1", "network.lines.2.cpu=0.25", "network.lines.2.up_kbit=1000")
+                .get(2);
+
+        for (String part : List.of("thread", "uplink")) {
+            double mean = usual.get(part + ".mean.home-nat").asDouble();
+            assertThat(mean).isPositive();
+            assertThat(usual.get(part + ".most.home-nat").asDouble()).isStrictlyBetween(mean, 1.0);
+            assertThat(slow.get(part + ".mean.home-nat").asDouble()).isBetween(2.5 * mean, 6 * mean);
+        }
+    }
+
+    @Test
     void floodfillsComeBeforeRoutersThatAreNice() throws BadScenario {
         var cores = new SharedCores(Scenarios.read("starved/large-run", "routers=230"));
 
