@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>what: {@link SendBuffer} has the fragments, {@link PendingAcks} the ACK and {@link ReplyLeases} the leases, and
  *       {@link DatagramWriter} packs them;
  *   <li>when: {@link LossDetector} times retransmissions, {@link ProbeTimer} probes, {@link SessionInitPacer} the
- *       handshake with a busy peer, and {@link LeaseRefresh} lookups;
+ *       handshake with a busy peer, {@link DeadLeaseBackoff} tries at one that is gone, and {@link LeaseRefresh} lookups;
  *   <li>where: {@link RouteSelector} picks the route, and {@link HedgingPolicy} says whether a second one is used.
  * </ul>
  */
@@ -101,6 +101,7 @@ public final class StreamSender implements Sender {
     private final boolean responder;
     private final HedgingPolicy hedging;
     private final LeaseRefresh refresh = new LeaseRefresh();
+    private final DeadLeaseBackoff deadLeases = new DeadLeaseBackoff();
 
     /** Kept only while it has messages, since an idle stream should be small. */
     private @Nullable PeerFlow flow;
@@ -235,7 +236,7 @@ public final class StreamSender implements Sender {
 
     @Override
     public boolean hasData() {
-        if (isPaused() || (asksFirst && lossDetector.isAwaiting())) return false;
+        if (isPaused() || isBackingOff() || (asksFirst && lossDetector.isAwaiting())) return false;
         return sendBuffer.hasFragment() && lossDetector.allowsData() && initPacer.maySend();
     }
 
@@ -292,7 +293,7 @@ public final class StreamSender implements Sender {
         // Named before any is dropped for its gateway's role, so that the peer learns nothing of our view of roles.
         writer.onLookedUp(drawn.subList(0, Math.min(drawn.size(), Cloves.MAX_LEASES)));
         boolean news = routes.onLookedUp(drawn) && newer;
-        if (news) endRest();
+        if (news) onSignOfLife();
         // An idle stream's probes are so far apart that the strikes against its old route may have lapsed.
         if (news && lossDetector.timeouts() > 0 && sendBuffer.isEmpty()) routes.forgetPreferred();
         if (outgrown || (news && lossDetector.timeouts() > 0))
@@ -332,7 +333,7 @@ public final class StreamSender implements Sender {
         if (!heardFromPeer && !responder) flow().onOpened();
         heardFromPeer = true;
         paused = false;
-        endRest();
+        onSignOfLife();
         probeTimer.onHeard(!cloves.fragments().isEmpty());
         pendingAcks.onDatagram(counter, cloves, fate, scheduler.areAcksQueuing(), env.now());
     }
@@ -445,8 +446,12 @@ public final class StreamSender implements Sender {
         // A peer that has been silent for longer will ask again, or has gone.
         if (lossDetector.takeBackAnswer(route::equals) && probeTimer.silentMillis() < SendScheduler.NACK_MILLIS)
             oweReceipt();
-        lossDetector.giveUpOn(route::equals);
-        if (route.strikes(env.now()) > 1 || routes.choose(Need.ROOM, null) == null) refresh.request();
+        boolean bounced = lossDetector.giveUpOn(route::equals);
+        if (bounced) deadLeases.onBounced(env.now());
+        // Without floodfills, only more tries can find a lease that works.
+        boolean pauses = bounced && !refresh.isUnanswered() && deadLeases.pause(env.now(), env.random());
+        if (pauses) restIfPeerIsSilent();
+        if (pauses || route.strikes(env.now()) > 1 || routes.choose(Need.ROOM, null) == null) refresh.request();
         writer.repeatHandshakeIf(true);
     }
 
@@ -507,7 +512,7 @@ public final class StreamSender implements Sender {
     public long nextTimeout() {
         long nextTimeout = env.sooner(probeTimer.nextTimeout(), pendingAcks.dueAt());
         nextTimeout = env.sooner(env.sooner(nextTimeout, retryAt), initPacer.nextTimeout());
-        return Math.min(nextTimeout, lossDetector.checkAt());
+        return Math.min(env.sooner(nextTimeout, deadLeases.endsAt()), lossDetector.checkAt());
     }
 
     @Override
@@ -670,7 +675,7 @@ public final class StreamSender implements Sender {
     }
 
     private boolean isProbeDue() {
-        return probeTimer.isDue() && !initPacer.isBarred() && !asksFirst && !isPaused();
+        return probeTimer.isDue() && !initPacer.isBarred() && !asksFirst && !isPaused() && !isBackingOff();
     }
 
     private Progress onNoRoute() {
@@ -679,6 +684,15 @@ public final class StreamSender implements Sender {
 
     private boolean isPaused() {
         return paused || restingIn != null;
+    }
+
+    private boolean isBackingOff() {
+        return !deadLeases.maySend(env.now(), lossDetector.awaited());
+    }
+
+    private void onSignOfLife() {
+        deadLeases.reset();
+        endRest();
     }
 
     /** After a failed try. Returns whether it rests. */
