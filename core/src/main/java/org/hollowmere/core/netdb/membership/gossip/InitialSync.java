@@ -191,14 +191,32 @@ final class InitialSync {
     }
 
     private void ask(Contact peer, Pending asked, int from, boolean wantsRelays, boolean mayProbe) {
-        Timer overdue = env.timers().after(RestartTimers.FIRST_PEERS_TIMEOUT, () -> skip(peer, asked));
+        var overdue = new Overdue(peer, asked);
         int count = (asked.slice + 1) * SLICE_BUCKETS - from;
         // As if our table were empty. A digest is too short to show that a peer holds what a liar has given us.
         client.ask(peer, from, new int[count], wantsRelays, mayProbe, report -> {
-            overdue.cancel();
+            overdue.timer.cancel();
             if (report == null) skip(peer, asked);
             else onAnswer(report, asked);
         });
+    }
+
+    /** Skips a peer that has not answered in time, unless our own thread is to blame. */
+    private final class Overdue {
+        private final Contact peer;
+        private final Pending asked;
+        private final long dueAt = env.now() + RestartTimers.FIRST_PEERS_TIMEOUT;
+        private final Timer timer = env.timers().after(RestartTimers.FIRST_PEERS_TIMEOUT, this::check);
+
+        Overdue(Contact peer, Pending asked) {
+            this.peer = peer;
+            this.asked = asked;
+        }
+
+        private void check() {
+            if (env.now() < dueAt + peerRpc.ownDelayMillis()) timer.after(MIN_INTERVAL_MILLIS);
+            else skip(peer, asked);
+        }
     }
 
     private void skip(Contact peer, Pending asked) {
