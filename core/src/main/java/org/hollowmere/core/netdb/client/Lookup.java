@@ -95,12 +95,16 @@ final class Lookup {
     private final LookupQueue.Ticket ticket;
     private final BlindedKey key;
     private final Listener listener;
-    private final LookupCandidates candidates;
     private final List<Ask> unanswered = new ArrayList<>(AT_ONCE);
     private final PathConflicts conflicts = new PathConflicts();
     private final List<List<Denial>> forwardedDenials = new ArrayList<>(0);
     private final Timer timer;
     private final long startedAt;
+    private LookupCandidates candidates;
+
+    /** Before there are tunnels, the table may still be filling, and the roles are not placed. */
+    private boolean choseTooEarly;
+
     private int asks;
     /** Extra requests that use the same, fastest tunnels as the first. A hedge through slower tunnels seldom wins. */
     private int hedges;
@@ -129,7 +133,12 @@ final class Lookup {
         this.listener = listener;
         this.startedAt = env.now();
         this.timer = env.timers().timer(this::round);
-        this.candidates = new LookupCandidates(
+        this.candidates = chooseCandidates();
+    }
+
+    private LookupCandidates chooseCandidates() {
+        choseTooEarly = !tunnelRpc.hasTunnels();
+        return new LookupCandidates(
                 tunnelRpc.nearestForLookup(table, key.revealPrefix(), Replication.FARTHEST),
                 env.random(),
                 tunnelRpc::isLastResort);
@@ -169,6 +178,7 @@ final class Lookup {
     }
 
     private void askAgain() {
+        if (choseTooEarly && tunnelRpc.hasTunnels()) candidates = chooseCandidates();
         for (Ask ask : unanswered) {
             if (rounds > 1) ask.pair.suspect();
             tunnelRpc.onSilent(ask.floodfill.id().revealPrefix());
