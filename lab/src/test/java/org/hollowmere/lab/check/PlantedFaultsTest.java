@@ -122,7 +122,7 @@ class PlantedFaultsTest {
                         () -> assertThat(crowded.get().get("stories")).isEmpty()),
                 dynamicTest("rough", () -> {
                     assertThat(rough.get().get("stories")).isEmpty();
-                    assertThat(rough.get().get("checked")).hasSize(6).allMatch(cases -> cases.asLong() > 0);
+                    assertThat(rough.get().get("checked")).hasSize(7).allMatch(cases -> cases.asLong() > 0);
                 }));
     }
 
