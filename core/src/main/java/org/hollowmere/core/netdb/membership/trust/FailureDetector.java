@@ -119,10 +119,6 @@ public final class FailureDetector {
         });
     }
 
-    void onReissued(RouterInfo former, RouterInfo routerInfo) {
-        if (sparesPings()) signsOfLife.onReissued(former, routerInfo);
-    }
-
     /** Other routers ping only when their verifiers are silent. */
     private boolean sparesPings() {
         return isFloodfill.getAsBoolean() && table.isLarge();

@@ -48,12 +48,8 @@ final class SignsOfLife {
     /** Whether this router info shows that a floodfill which was removed is back. */
     boolean showsReturn(RouterInfo routerInfo) {
         RouterInfo former = removed.get(routerInfo.id());
-        return former != null && onReissued(former, routerInfo);
-    }
-
-    /** Returns whether it counts as an answer. */
-    boolean onReissued(RouterInfo former, RouterInfo routerInfo) {
-        if (!routerInfo.isSameRouter(former) || routerInfo.issuedAt() <= former.issuedAt()) return false;
+        if (former == null || !routerInfo.isSameRouter(former) || routerInfo.issuedAt() <= former.issuedAt())
+            return false;
         if (!takeAtItsWord(routerInfo)) return false;
         onAnswered(routerInfo);
         return true;

@@ -303,9 +303,7 @@ public final class TableJudge {
             if (trusted) table.put(routerInfo);
             else failureDetector.admitIfAlive(routerInfo);
         } else if (incumbent.id().equals(routerInfo.id())) {
-            if (routerInfo.issuedAt() <= incumbent.issuedAt()) return;
-            table.put(routerInfo);
-            failureDetector.onReissued(incumbent, routerInfo);
+            if (routerInfo.issuedAt() > incumbent.issuedAt()) table.put(routerInfo);
         } else if (trusted && arrivedTogether(incumbent) && routerInfo.winsTieWith(incumbent, 0)) {
             table.put(routerInfo);
         } else {

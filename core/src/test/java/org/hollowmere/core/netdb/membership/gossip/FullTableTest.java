@@ -264,6 +264,10 @@ class FullTableTest {
     @Test
     void aFloodfillTakesOneThatReturnsWithoutAPing() {
         FloodfillTable table = startFloodfill();
+        Peer last = List.copyOf(peers.values()).getLast();
+        RouterInfo update = last.announceAt(last.endpoint);
+        network.runUntil(() -> table.all().contains(update));
+        truth.remove(update);
         Peer returning = leave(table);
         network.settle(returning.endpoint, new Dozing(returning));
 
