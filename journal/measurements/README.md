@@ -11,6 +11,7 @@ Written by `scripts/journal-index`.
 - [What the fixes after `557cbaf4` cost](cost-of-the-fixes.md)
 - [The fault search on the merged router](fault-search-after-the-merge.md)
 - [The first working commit](first-working.md)
+- [40,000 real routers again](forty-thousand-again.md)
 - [40,000 real routers](forty-thousand-real.md)
 - [Floodfill hotspots](hotspots.md)
 - [Real processes against the simulator: first figures](lab-bench-against-sim.md)

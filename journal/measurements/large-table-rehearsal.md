@@ -116,18 +116,26 @@ At `f5adcab2`, with the same seed, commands and faults. A restart now checks no 
 **The question:** do returning machines now recover, and does the benchmark's record of where the time goes work between machines?
 **The prediction:** the calm median wait is under 850 ms. Returning machines are full while they start their routers, and not afterwards. A tenth of the restarts miss 45 s, most of them in the partition, and under 5,000 messages fail.
 
+**It nearly held,** for 52 core-hours.
+
+| | third | fourth |
+| --- | --- | --- |
+| calm, measured from outside: the median machine, and the busiest | 61%, 73% | 57%, **66%** |
+| calm: median wait; p99 of ten seconds | 0.9 to 1.2 s; 1.9 to 3.1 s | 0.8 to 1.1 s; 2.1 to 2.7 s |
+| the power loss: unexcused failures before 180 s; the worst p99 | 0; 8.8 s | 0; 6.9 s |
+| a restart, s: median, p90 | 78, 124 | 12, 38 |
+| restarts that missed their 45 s | 1,155 of 1,794 | **69 of 1,842** |
+| failed in all | 39,833 | **248**, all from the partition on |
+| late outcomes or replies; violations of promise 5 | 13; 10 | 0; 0 |
+| an online address was called offline | not judged | **1** of 18,643 |
+
+The partition gave the other regions a p99 of 18 to 28 s for half a minute, with 14,855 builds a second at the peak, and its end gave 19 to 22 s.
+One machine's host withheld 62% of its time, and that machine sent 45% of the slowest hundredth while all was calm.
+
+**The prediction** was right about the returning machines, and wrong about the calm wait, which was 908 ms. The changes were not tried one by one here: their own entries have each one's gain.
+
 ## What this says of the full run
 
-**Its gates are not passed.** The rehearsal did not hold, and the busiest machine was at 81% while calm, where 55% is the limit.
+**Its gates are not passed.** No rehearsal held, and the busiest machine was at 66% while calm, where 55% is the limit. [It was run all the same](forty-thousand-again.md), to show where the time goes.
 
-- A floodfill cost 23 ms a second and sent 136 packets, and another router 13 ms and 38. The floodfills here are also nearly all of the relays, so the full run's mean would be much the same.
-- Forwarding took 17% of a machine, and follows the packets. At 19.5 routers to a core, CPU and packets must both fall by a third, on machines whose hosts withhold little.
-- In the full run a returning machine has 9 floodfills, not 87, and would need about 460 of its 620 CPU-seconds for starts and joins. That is still too much beside the ordinary work.
-
-[Fewer wake-ups](../decisions/fewer-wake-ups.md) came after both rehearsals. In simulation they save 18% of the wake-ups and 8% of the packets.
-
-What is left to try, by its share of a return:
-
-1. A join's checks of the table. The subgroup is two thirds of each, and [that check stops an attack](../decisions/invalid-keys.md). A libsodium after 1.0.20 makes it in half the time. A router that has its disk could remember which router infos it has checked.
-2. A floodfill's ping as one signed packet, in place of a link.
-3. Short ids by SipHash of each router info's hash, as in BIP 152.
+Forwarding takes about 15% of a machine, and follows the packets. The floodfills here are also nearly all of the relays, so the full run's mean should be much the same.
