@@ -5,7 +5,7 @@
     Test: FloodfillRecordsTest (one is expected to fail), scenarios/regressions/holders-among-replicas.json
     Found by: a model that saw both in floodfills' memory at 4498513b, and another that looked for the link
 
-A router now sends no key to a floodfill that it knows to have its address. It stays open for [cases that the simulator still finds](#what-the-simulator-still-finds), and for [a router that must dial a floodfill which still keeps its last record](#what-is-left).
+A router now sends no key to a floodfill that it knows to have its address. It [remembers them over a restart](#pairs-after-restarts). The bug stays open for [a router that must dial a floodfill which still keeps its last record](#what-is-left).
 
 ## The experiment
 
@@ -68,14 +68,31 @@ An `ExpiringMap` frees an entry only when it is next used, so those can last. Ra
 
 **A lead that was not traced.** With the draws of a draft for long messages (`536f22b1`), `sim --explore --ranges --seed 2000` had a floodfill hold a router's backup beside one of its records. That draft is from before the rule that passes over such floodfills.
 
-## What the simulator still finds
+## Pairs after restarts
 
-One run of each, at 3ecd4871, with `--crypto stand-in`. None was traced, so the causes are guesses from the times.
+The simulator found these at 3ecd4871. Each was traced at b4609645, with every dial, close, save and store of the router.
 
-| run | what the judge found | likely cause |
+| run | pairs | what happened |
 | --- | --- | --- |
-| `sim scenarios/outage.json --routers 40 --seed 9103 --set network.lines.2.role=unlisted` | 7 records given beside a backup, 42 s after a fifth of the routers came back with their disks | Only saved holders count as having a backup of the last run. A guard that had one, or a holder that was not yet saved, does not. `FormerNeighbours` would hear them, but runs only with no saved guards |
-| `sim scenarios/restart.json --routers 40 --seed 9101`, with the same `--set` | 4 given beside a link, 10 s after 45% had died and some had restarted | A link of the last run, or a dial for want of guards |
-| `sim --explore --unlisted --seed 920001`, 1 of 14 seeds | 1 given beside a link, 0.5 s after disks were lost | A renewal of the last run was still on its way when a card was dialled |
+| `sim scenarios/outage.json --routers 40 --seed 9103 --set network.lines.2.role=unlisted` | 7, beside a backup | Two floodfills were guards of a router that died at 40 s, and so kept its backup for five minutes. It came back at 110 s and used other guards. At 152 s its roles moved, and the two became replicas |
+| `sim scenarios/restart.json --routers 40 --seed 9101`, with the same `--set` | 4, beside a link | The router last saved at 250 s, took a new holder at 299 s, and died at 361 s. It was back at 366 s, and gave that relay, by then a floodfill, its record at 370 s |
+| `sim --explore --unlisted --seed 920001` | 1, beside a link | It sent a renewal, and 30 ms later had died, lost its disk, and dialled that floodfill as a card. The dial overtook the renewal |
 
-**In the first, 2 of 25,886 messages also failed with `not_found`,** where none did before bb31d4ed. That is [a wrong answer](unlisted-address-is-not-found.md).
+**The first two have one cause.** `AddressTraces` knew who had the address, but only in memory. A start rebuilt it from the saved holders, which left out guards, cards and stand-ins, and anyone since the last save, up to two minutes earlier.
+
+**The cure** is to save the traces themselves (`SavedTraces`), and to have the driver save whenever they change in a way that matters. Both directions do: a relay that the disk lacks may be given a record, and one that it names in vain is dialled to forget while it holds one.
+What is left of those two is a crash within the 250 ms and the write that follow a dial, a crash before the router has joined, and an old disk.
+
+| option | why not |
+| --- | --- |
+| Count all saved guards as having the address | It mends only the first. The sample also has relays that were never dialled |
+| Listen for stray packets at every start, as after a lost disk | It would cover old disks too. But a floodfill that guesses the address could then test its guess at every restart, and a NAT may have forgotten the holder |
+| Hold a dial until the disk has it | Every start would wait for a disk, to close a window of a quarter of a second |
+
+**The third is not mended.** It is [the dial to a card that keeps the last record](#what-is-left), in another order. The judge excuses that for a record that is held, and not for one that arrives, so the search will go on finding it.
+
+## Can a card or a holder link both ends?
+
+It can have the IP addresses of a sender and of a receiver together, since it may be a card or a holder of both. But while it has an unlisted router's address, that router shows it no key: not its own, nor one that it looks up, nor as the replica behind a cache node.
+So its records have two addresses and nothing that joins them. `FloodfillRecordsTest` checks both sides, and the simulator only the owner's. A relay's address is public, and it has links with floodfills for other reasons, so those tell nothing of its lookups, which come through tunnels.
+The exceptions are those under [what is left](#what-is-left). They join an address to its own key or, for a floodfill that keeps a log, to what it looks up just after a start.

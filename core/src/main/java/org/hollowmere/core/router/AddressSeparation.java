@@ -2,6 +2,7 @@ package org.hollowmere.core.router;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.netdb.NetDb;
@@ -25,6 +26,7 @@ final class AddressSeparation implements Disclosures {
     private final Timers timers;
     private final Links links;
     private final AddressTraces traces;
+    private final Consumer<Contact> recordListener;
     private final NetDb netDb;
     private final CircuitManager circuits;
     private final Proxies proxies;
@@ -36,6 +38,7 @@ final class AddressSeparation implements Disclosures {
             Timers timers,
             Links links,
             AddressTraces traces,
+            Consumer<Contact> recordListener,
             NetDb netDb,
             CircuitManager circuits,
             Proxies proxies,
@@ -43,6 +46,7 @@ final class AddressSeparation implements Disclosures {
         this.timers = timers;
         this.links = links;
         this.traces = traces;
+        this.recordListener = recordListener;
         this.netDb = netDb;
         this.circuits = circuits;
         this.proxies = proxies;
@@ -67,7 +71,7 @@ final class AddressSeparation implements Disclosures {
 
     @Override
     public void onGivenRecord(Contact floodfill) {
-        circuits.onGivenRecord(floodfill);
+        recordListener.accept(floodfill);
     }
 
     /** Whether a floodfill in its subnet may be given records. That goes by the public roles, whatever our keys are. */

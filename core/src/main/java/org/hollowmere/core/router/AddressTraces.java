@@ -23,9 +23,10 @@ final class AddressTraces {
     private static final long LINK_LASTS_MILLIS = 40_000;
 
     private static final int MAX_REMEMBERED = 1_024;
+    private static final int MAX_SAVED = 255;
 
     private final Links links;
-    private final ExpiringMap<RouterId, Boolean> lapsed;
+    private final ExpiringMap<RouterId, Contact> lapsed;
 
     /** The other end keeps the backup of a link that has failed. */
     private final ExpiringMap<RouterId, Contact> failed;
@@ -51,6 +52,14 @@ final class AddressTraces {
                 .toList();
     }
 
+    /** The lasting ones first. */
+    List<Contact> toSave() {
+        return Stream.concat(lasting().stream(), lapsed.values().stream())
+                .distinct()
+                .limit(MAX_SAVED)
+                .toList();
+    }
+
     /** Its link with an earlier run of this router has failed. */
     void onLeftBehind(Contact relay) {
         failed.put(relay.id(), relay);
@@ -66,7 +75,7 @@ final class AddressTraces {
             lapsed.remove(relay);
             failed.remove(relay);
         } else {
-            lapsed.put(relay, true);
+            lapsed.put(relay, link.dialledContact());
         }
     }
 

@@ -20,6 +20,14 @@ sealed interface Assembly permits RelayAssembly, ClientAssembly {
 
     Disclosures disclosures();
 
+    /** For {@link SavedPeers#traces}. */
+    default byte[] savedTraces() {
+        return new byte[0];
+    }
+
+    /** A packet leaves on a link that this router dialled. */
+    default void onSending(Endpoint dialled) {}
+
     default void onClosed(Link link, boolean failed) {}
 
     /** No link has accepted a packet from this endpoint. */

@@ -8,6 +8,7 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.NetDb;
 import org.hollowmere.core.netdb.client.Disclosures;
+import org.hollowmere.core.netdb.clock.NetworkClock;
 import org.hollowmere.core.netdb.membership.proxy.Proxies;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterProfile.Unlisted;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** An unlisted router. It asks through proxies, and keeps whoever has seen its address from its tunnels' far ends. */
 final class ClientAssembly implements Assembly {
     private final Unlisted profile;
+    private final NetworkClock clock;
     private final Proxies proxies;
     private final NetDb netDb;
     private final CircuitManager circuits;
@@ -28,11 +30,15 @@ final class ClientAssembly implements Assembly {
     private final AddressSeparation separation;
     private final @Nullable PeerBackups backups;
 
+    /** Null in a visitor's router, which deposits no backups, and is a new one at each start. */
+    private final @Nullable SavedTraces savedTraces;
+
     /** Null unless it is a server that has no saved guards. */
     private final @Nullable FormerNeighbours formerNeighbours;
 
-    ClientAssembly(LowerLayers lower, Unlisted profile, Witnesses witnesses) {
+    ClientAssembly(LowerLayers lower, Unlisted profile, Witnesses witnesses, Runnable onPeersOutdated) {
         this.profile = profile;
+        clock = lower.clock();
         int savedGuards = lower.saved().guards().sample().size();
         proxies = new Proxies(
                 lower.env(),
@@ -52,7 +58,10 @@ final class ClientAssembly implements Assembly {
         circuits = lower.newCircuits(netDb, guardRule(profile, savedGuards), exposure);
         Timers timers = lower.env().timers();
         traces = new AddressTraces(timers, lower.links());
-        separation = new AddressSeparation(timers, lower.links(), traces, netDb, circuits, proxies, errand != null);
+        savedTraces = profile.isVisitor() ? null : new SavedTraces(timers, traces, onPeersOutdated);
+        if (savedTraces != null) savedTraces.restore(lower.saved().traces(), clock.wallClock());
+        separation = new AddressSeparation(
+                timers, lower.links(), traces, this::onGivenRecord, netDb, circuits, proxies, errand != null);
         backups = profile.isVisitor()
                 ? null
                 : lower.newBackups(new BackupView(netDb, circuits, proxies, separation::mayBeReplica));
@@ -85,6 +94,16 @@ final class ClientAssembly implements Assembly {
     }
 
     @Override
+    public byte[] savedTraces() {
+        return savedTraces == null ? new byte[0] : savedTraces.save(clock.wallClock());
+    }
+
+    @Override
+    public void onSending(Endpoint dialled) {
+        if (savedTraces != null) savedTraces.onSending(dialled);
+    }
+
+    @Override
     public void onClosed(Link link, boolean failed) {
         traces.onClosed(link, failed);
     }
@@ -92,6 +111,11 @@ final class ClientAssembly implements Assembly {
     @Override
     public void onStrayPacket(Endpoint from) {
         if (formerNeighbours != null) formerNeighbours.onStrayPacket(from);
+    }
+
+    private void onGivenRecord(Contact floodfill) {
+        circuits.onGivenRecord(floodfill);
+        if (savedTraces != null) savedTraces.onGivenRecord(floodfill);
     }
 
     private void onPathsChanged() {

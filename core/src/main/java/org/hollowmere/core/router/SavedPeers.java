@@ -20,15 +20,19 @@ import org.hollowmere.core.wire.WireWriter;
  * What a router remembers between runs. It can run without any of it, so a damaged copy is treated as none.
  *
  * @param peerLists as {@link org.hollowmere.core.backup.PeerBackups} saved them
+ * @param traces as {@link SavedTraces} did
  */
 record SavedPeers(
         SavedGuards guards,
         List<Contact> peers,
         Reachability reachability,
         byte[] peerLists,
-        PassedChecks passedChecks) {
-    private static final int VERSION = 6;
-    /** It lacks the checks that were passed. */
+        PassedChecks passedChecks,
+        byte[] traces) {
+    private static final int VERSION = 7;
+    /** It lacks the traces. */
+    private static final int WITHOUT_TRACES = 6;
+    /** It lacks the checks that were passed too. */
     private static final int WITHOUT_CHECKS = 5;
     /** It lacks the guards' counts of failures too. */
     private static final int WITHOUT_COUNTS = 4;
@@ -39,7 +43,7 @@ record SavedPeers(
             new SavedPeers(SavedGuards.NONE, List.of(), Reachability.UNKNOWN, new byte[0]);
 
     SavedPeers(SavedGuards guards, List<Contact> peers, Reachability reachability, byte[] peerLists) {
-        this(guards, peers, reachability, peerLists, PassedChecks.NONE);
+        this(guards, peers, reachability, peerLists, PassedChecks.NONE, new byte[0]);
     }
 
     static SavedPeers read(byte[] bytes) {
@@ -55,7 +59,8 @@ record SavedPeers(
                     peers,
                     in.oneOf(Reachability.values()),
                     in.blob(),
-                    version > WITHOUT_CHECKS ? PassedChecks.read(in) : PassedChecks.NONE));
+                    version > WITHOUT_CHECKS ? PassedChecks.read(in) : PassedChecks.NONE,
+                    version > WITHOUT_TRACES ? in.blob() : new byte[0]));
         } catch (Malformed _) {
             return NONE;
         }
@@ -71,7 +76,8 @@ record SavedPeers(
                 peers.stream().filter(dialable).toList(),
                 reachability,
                 peerLists,
-                passedChecks);
+                passedChecks,
+                traces);
     }
 
     /** Notes that its peers' keys are valid, and these floodfills. A list of relays may be meant for us alone, so it is left out. */
@@ -80,7 +86,7 @@ record SavedPeers(
         for (Contact guard : guards.contacts()) valid.add(guard.id().reveal());
         for (Contact peer : peers) valid.add(peer.id().reveal());
         for (RouterInfo floodfill : floodfills) valid.add(floodfill.toBytes());
-        return new SavedPeers(guards, peers, reachability, peerLists, PassedChecks.of(valid, identity, crypto));
+        return new SavedPeers(guards, peers, reachability, peerLists, PassedChecks.of(valid, identity, crypto), traces);
     }
 
     byte[] toBytes() {
@@ -97,6 +103,7 @@ record SavedPeers(
         for (Contact peer : peers) peer.write(out);
         return passedChecks
                 .write(out.u8(reachability.ordinal()).blob(peerLists))
+                .blob(traces)
                 .toBytes();
     }
 

@@ -2,12 +2,17 @@ package org.hollowmere.core.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.tunnel.relay.Relay;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +143,56 @@ class FloodfillRecordsTest {
 
         assertNoneEverHasBoth(network, server, 45_000);
         assertThat(app.destination().isReady()).isTrue();
+    }
+
+    /** Relays come while it is down, so that floodfills are no longer guards. Its former guards still offer their backups. */
+    @Test
+    void norAGuardOfItsLastRun() {
+        var network = new VirtualNetwork(8, 0);
+        Machine server = network.join(network.bootstrap().subList(0, CARDS));
+        server.becomeHiddenServer();
+        Seed keys = server.host().keys;
+        network.run(60_000);
+        byte[] disk = server.router().savedPeers();
+        network.cutOff.add(server.endpoint);
+        for (int i = 0; i < 24; i++) network.join(network.bootstrap());
+        network.run(90_000);
+        network.cutOff.clear();
+        server.restartFrom(SavedPeers.read(disk));
+        App app = server.open(keys);
+
+        assertNoneEverHasBoth(network, server, 45_000);
+        assertThat(app.destination().isReady()).isTrue();
+    }
+
+    /** Its driver saves only when it is told to. Holders die, so that it takes others. */
+    @Test
+    void whoeverHasItsBackupIsOnItsDiskWithinASecond() throws Malformed {
+        var network = new VirtualNetwork(12, 12);
+        Machine server = start(network);
+        network.run(60_000);
+        var writes = new ArrayList<>(List.of(server.router().savedPeers()));
+        server.router().onPeersOutdated(() -> writes.add(server.router().savedPeers()));
+        List<Machine> relays = new ArrayList<>(network.relays);
+        relays.addAll(network.floodfills);
+        List<Machine> dead = relays.stream()
+                .filter(relay -> names(relay, "peer_backup", server))
+                .toList();
+        dead.forEach(holder -> network.evict(holder.endpoint));
+        relays.removeAll(dead);
+        List<Machine> holders = List.of();
+        for (int second = 0; second < 90; second++) {
+            holders = relays.stream()
+                    .filter(relay -> names(relay, "peer_backup", server))
+                    .toList();
+            network.run(1_000);
+            var saved = new WireReader(SavedPeers.read(writes.getLast()).traces());
+            saved.i64();
+            var named = new ArrayList<Endpoint>();
+            while (saved.remaining() > 0) named.add(Contact.read(saved).endpoint());
+            assertThat(holders).allMatch(holder -> named.contains(holder.endpoint));
+        }
+        assertThat(holders).isNotEmpty();
     }
 
     @ParameterizedTest

@@ -45,6 +45,13 @@ class SavedPeersTest {
     }
 
     @Test
+    void soDoesOneWithoutTraces() {
+        var out = relay.write(new WireWriter().u8(6).u8(0).u32(0).u8(1));
+        byte[] saved = PassedChecks.NONE.write(out.u8(0).blob(new byte[0])).toBytes();
+        assertThat(SavedPeers.read(saved).peers()).containsExactly(relay);
+    }
+
+    @Test
     void aPassedCheckCoversOnlyTheVeryBytes() {
         var network = new VirtualNetwork(3, 0);
         Machine floodfill = network.floodfills.getFirst();
