@@ -444,6 +444,7 @@ Written by `scripts/journal-index`.
 - [A backup that was killed left a copy of the desk, and nobody was told](killed-backup-leaves-draft.md)
 - [Without hard links, a kill right after a salvage left the old database in free blocks](killed-salvage-without-links.md)
 - [An answer that another router stores changes its label on the reader's next connection](label-changes-between-connections.md)
+- [A stream changes its label within one connection, and an ack covers what had the other](label-changes-within-a-connection.md)
 - [An acknowledged answer comes again if another router uses its label in the same moment](label-reused-during-its-ack.md)
 - [A call that had been held back was sent when a dead relay's ban lapsed](lapsed-ban-frees-a-call.md)
 - [A large mailbox with one copy refused mail until its file had been checked](large-file-refuses-mail-at-its-start.md)

@@ -140,6 +140,13 @@ class MailSearchTest {
     }
 
     @Test
+    void aStreamKeepsItsLabelWhileItsReaderStaysConnected() throws Exception {
+        World.run(
+                5_102_327,
+                world -> assertThat(new DrawnMailStory(world).hostile().tell()).isPositive());
+    }
+
+    @Test
     void aMessageWhoseTextAFileHasErasedIsNotShownEmptyAfterAMove() throws Exception {
         World.run(
                 1_506_380,

@@ -195,10 +195,12 @@ final class Planner {
 
         boolean needsPick;
         boolean owesGap;
+        boolean isUnderId;
 
         Draft(StoredLetter letter, Place before) {
             this.letter = letter;
             owesGap = before.owesGap();
+            isUnderId = before.isUnderId();
         }
 
         /** That is a gap, unless those messages only repeated mail that the reader has had. */
@@ -279,6 +281,7 @@ final class Planner {
                 return;
             }
             if (label == null) label = labelOfStream();
+            isUnderId = !label.equals(letter.label());
             boolean isNew = reader.isNew.test(letter) && !wasPicked;
             showings.add(new Showing(letter, part, name, label, owesGap, !isNew));
             owesGap = false;
@@ -286,7 +289,7 @@ final class Planner {
 
         Object labelOfStream() {
             Object chosen = letter.label();
-            if (chosen == null) return StreamLabels.of(letter.stream());
+            if (chosen == null || isUnderId) return StreamLabels.of(letter.stream());
             boolean isOnlyUser =
                     Set.of(letter.stream()).containsAll(facts.labels().usersOf(LabelUses.numberOf(chosen.toString())));
             boolean isOwn = letter.asker().equals(reader.asker);
@@ -308,7 +311,7 @@ final class Planner {
                     use,
                     skips.isEmpty() ? null : new Fact.Skip(letter.position(), letter.stream(), skips),
                     showings,
-                    new Place(letter.stream(), letter.position(), letter.last(), owesGap));
+                    new Place(letter.stream(), letter.position(), letter.last(), owesGap, isUnderId));
         }
     }
 }

@@ -10,8 +10,9 @@ final class Progress {
      *
      * @param letter the last that has been taken
      * @param owesGap whether the next message that is shown there follows a gap
+     * @param isUnderId whether it has been shown under the router's label. It then stays so, or an ack under the reader's would cover messages that did not have it.
      */
-    record Place(long stream, Position letter, long seq, boolean owesGap) {}
+    record Place(long stream, Position letter, long seq, boolean owesGap, boolean isUnderId) {}
 
     /** A letter that waits. Its text is fetched again when its turn comes. */
     record Waiting(long stream, Position position, boolean isPreviousStored) {}
@@ -36,8 +37,8 @@ final class Progress {
     Progress(Rows rows) {
         var space = new Table.Space(rows, () -> 0);
         places = space.table(
-                it -> List.of(it.stream, it.letter, it.seq, it.owesGap),
-                in -> new Place(in.number(), in.position(), in.number(), in.flag()));
+                it -> List.of(it.stream, it.letter, it.seq, it.owesGap, it.isUnderId),
+                in -> new Place(in.number(), in.position(), in.number(), in.flag(), in.flag()));
         keys = space.table(List::of, Table.Fields::key);
         shown = space.table(it -> List.of(it.name, it.key, it.isNew), in -> new Shown(in.name(), in.key(), in.flag()));
         waiting = space.table(
@@ -56,7 +57,7 @@ final class Progress {
 
     Place placeIn(long stream) {
         Place place = places.first(stream);
-        return place != null ? place : new Place(stream, Position.START, -1, false);
+        return place != null ? place : new Place(stream, Position.START, -1, false, false);
     }
 
     void moveTo(Place place) {

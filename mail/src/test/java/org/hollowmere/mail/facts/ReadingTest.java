@@ -228,6 +228,26 @@ class ReadingTest {
     }
 
     @Test
+    void aStreamKeepsItsNameOnAConnectionWhenItsLabelIsNoLongerInDoubt() throws Exception {
+        run().storeAnswer(10, "q", "to an earlier question");
+        hosts.now += 3 * DAY;
+        Run asker = run();
+        Sender peer = new Sender(hosts, 11, false).answering(asker.asker, "q");
+        asker.ledger.write(List.of(Fact.Label.of(peer.send("one"), "q", hosts.now)));
+        Run later = run();
+        later.read();
+
+        hosts.now += 12 * DAY;
+        later.ledger.write(List.of(Fact.Label.of(peer.send("two"), "q", hosts.now)));
+
+        assertThat(later.read()).containsExactly("two");
+        assertThat(later.shown)
+                .filteredOn(it -> it.name().stream() == 11)
+                .map(Showing::label)
+                .containsExactly(StreamLabels.of(11), StreamLabels.of(11));
+    }
+
+    @Test
     void aLaterUseOfALabelDoesNotUndoItsAck() throws Exception {
         var run = new Run(hosts, 0);
         run.storeAnswer(1, "q", "first");
