@@ -13,7 +13,6 @@ import java.util.function.Function;
 import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Stream;
 import org.hollowmere.lab.check.Timeline;
-import org.hollowmere.lab.history.Gauge.Group;
 import org.hollowmere.lab.history.Kind;
 import org.hollowmere.lab.report.Journey.Leg;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +62,7 @@ final class PeriodFigures {
         writeKind(offers, out.withObject("/kinds/all"));
         writeKind(first, out.withObject("/kinds/first_contact"));
         writeKind(later, out.withObject("/kinds/follow_up"));
+        if (machines.count() > 0) StopFigures.write(machines, offers, out.putArray("stops"));
         writeClusters(out.putArray("slowest_by"));
     }
 
@@ -83,25 +83,6 @@ final class PeriodFigures {
             out.put(Kind.code(leg), mean(traced, (_, journey) ->
                     (double) journey.legs().getOrDefault(leg, 0L)));
         }
-        if (machines.count() == 0) return;
-        out.put("core_wait", mean(traced, (offer, journey) -> sumOverStops(offer, journey, this::coreWait)))
-                .put(
-                        "rest",
-                        mean(
-                                traced,
-                                (offer, journey) ->
-                                        sumOverStops(offer, journey, (usage, _) -> usage.restMillis() / 2)));
-    }
-
-    private double coreWait(Usage usage, int router) {
-        return usage.queueMillis(machines.isFloodfill(router) ? Group.FLOODFILL : Group.ROUTER);
-    }
-
-    private double sumOverStops(Offer offer, Journey journey, ToDoubleBiFunction<Usage, Integer> cost) {
-        return journey.routers().stream()
-                .mapToDouble(router -> cost.applyAsDouble(
-                        machines.usage(machines.hostOf(router), offer.at(), offer.at() + offer.took()), router))
-                .sum();
     }
 
     private static @Nullable Double mean(List<Offer> traced, ToDoubleBiFunction<Offer, Journey> value) {

@@ -64,6 +64,14 @@ final class TimeTables {
             new Item("driver late at worst, ms", "{driver_late_ms}"),
             new Item("fault", "{faults}"));
 
+    private static final List<Item> STOPS = List.of(
+            new Item("traced messages, from the freest route to the fullest", "{from_percent} to {to_percent}%"),
+            new Item("its machines' wait for a core, ms", "{queue_ms}"),
+            new Item("their routers' rest, ms", "{rest_ms}"),
+            new Item("withheld", "{steal%}"),
+            new Item("ms at the 14 stops: median, mean", "{at_stops_p50}, {at_stops_mean}"),
+            new Item("p99 of the whole wait", "{wait_p99}"));
+
     private static final List<Item> KINDS = List.of(
             new Item("all", "all"), new Item("first contact", "first_contact"), new Item("follow-up", "follow_up"));
 
@@ -119,15 +127,17 @@ final class TimeTables {
         var legs = new ArrayList<>(
                 List.of(new Item("messages traced", "traced"), new Item("**their mean wait**", "wait")));
         for (Journey.Leg leg : Journey.Leg.values()) legs.add(new Item(leg.words, Kind.code(leg)));
-        if (period.has("kinds.all.typical.core_wait")) {
-            legs.add(new Item("*of that, for cores, by their machines' means*", "core_wait"));
-            legs.add(new Item("*and for resting routers, at most*", "rest"));
-        }
         for (Item leg : legs) {
             row(pairs(
                     leg.label,
                     kind -> whole(period, "kinds." + kind + ".typical." + leg.template),
                     kind -> whole(period, "kinds." + kind + ".slowest." + leg.template)));
+        }
+
+        if (period.has("stops")) {
+            text.append("\n");
+            heading(STOPS.stream().map(Item::label));
+            for (Report group : each(period, "stops")) row(STOPS.stream().map(item -> group.fill(item.template)));
         }
 
         String shares = "{of_slowest%} ({of_all%})";

@@ -105,7 +105,15 @@ class TimeFiguresTest {
         run.add(Kind.SENT, 1, 1_460, Purpose.ACK.ordinal(), 0, 5, 0, -1, -1, -1);
         history.delivered(1_613, 0, 0);
 
-        JsonNode legs = run.report().at("/time/periods/0/kinds/first_contact/typical");
+        history.machine(
+                5_000, 2, Map.of(Gauge.OVER_MS, 5_000L, Gauge.FLOODFILL_QUEUE_MS, 70L, Gauge.FLOODFILL_RUNS, 10L));
+
+        JsonNode report = run.report();
+        assertThat(report.at("/time/periods/0/stops/0/queue_ms").asDouble())
+                .as("7 ms at 4 of 14 stops")
+                .isEqualTo(2);
+        assertThat(report.at("/time/periods/0/stops/0/at_stops_p50").asInt()).isEqualTo(40);
+        JsonNode legs = report.at("/time/periods/0/kinds/first_contact/typical");
         Map.of(
                         "wait", 1_613,
                         "admission", 5,
