@@ -544,6 +544,7 @@ Written by `scripts/journal-index`.
 - [Nine of 20,000 stories of hosted mail failed, one by a loss](nine-mail-stories-fail.md)
 - [A router that found no majority for the time waited an hour](no-majority-for-an-hour.md)
 - [A message got no outcome if its mailbox's `open` failed](no-outcome-after-failed-open.md)
+- [Addresses were called offline for a minute after their partition had healed](not-found-after-a-partition.md)
 - [On starved cores, an address that was online was `not_found`](not-found-on-starved-cores.md)
 - [A removed desk's note of a backup could erase the desk that stays](note-of-backup-erases-a-desk.md)
 - [One peer's notices stopped the proof of work for all others](notices-starve-other-work.md)

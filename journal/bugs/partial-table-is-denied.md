@@ -16,4 +16,4 @@ The history has no tables, but it fits. On the three routers that were read, the
 **Two cures.** A lookup that began without tunnels chooses again once it has them. And a floodfill that is asked as a replica says *unsure* unless it is among the ten nearest in its own table, so that a quorum needs their tables to agree with the reader's, whatever else may be wrong with that.
 The second does not apply under 80 subnets, since [replicas are not simply the nearest](unlisted-address-is-not-found.md) in a small table.
 
-**Not mended.** An owner whose table lacks the part around its key stores its record at floodfills that are too far, and is ready although readers do not find it. In the same run, the addresses of a region that had been cut off for a minute were denied for up to 55 s after it had healed, presumably for that reason.
+**Afterwards,** the next run of 5,000 had no such denial among 18,643. Its one violation was [after a partition](not-found-after-a-partition.md).

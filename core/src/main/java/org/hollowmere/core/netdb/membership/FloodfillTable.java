@@ -64,7 +64,8 @@ public final class FloodfillTable {
     /** The subnets in which a floodfill has lately come or gone. Null while the table is first filled. */
     private @Nullable ExpiringMap<Long, Boolean> recentChanges;
 
-    private boolean filled;
+    /** Null until the initial sync is complete. */
+    private @Nullable ReturnCounter returns;
 
     public FloodfillTable(Internet internet) {
         this.internet = internet;
@@ -128,18 +129,18 @@ public final class FloodfillTable {
 
     /** Called once the initial sync is complete. Later calls do nothing. */
     public void trackChanges(Timers timers) {
-        if (filled) return;
-        filled = true;
+        if (returns != null) return;
+        returns = new ReturnCounter(timers);
         var changes = new ExpiringMap<Long, Boolean>(timers, Replication.SETTLING_MILLIS, MAX_RECENT_CHANGES);
         timers.after(FILLING_MILLIS, () -> recentChanges = changes);
     }
 
     /**
      * False if over a quarter of a key's replicas have lately come or gone. Its owner may not know that yet, so those
-     * that are nearest now may lack a record that exists.
+     * that are nearest now may lack a record that exists. False for every key just after a partition has healed.
      */
     public boolean isSettledAround(long key) {
-        if (size == 0) return false;
+        if (size == 0 || (returns != null && returns.hasPartitionJustHealed(subnetCount()))) return false;
         if (recentChanges == null || recentChanges.size() == 0) return true;
         List<Integer> nearest = nearestSubnets(key, Replication.REPLICAS);
         long radius = nearest.size() < Replication.REPLICAS ? -1L : subnet(positions[nearest.getLast()]) ^ key;
@@ -208,6 +209,7 @@ public final class FloodfillTable {
             System.arraycopy(routerInfos, index, routerInfos, index + 1, size - index);
             System.arraycopy(positions, index, positions, index + 1, size++ - index);
             onCameOrWent(position);
+            if (returns != null) returns.onCame(position, routerInfo);
         }
         positions[index] = position;
         routerInfos[index] = routerInfo;
@@ -222,6 +224,7 @@ public final class FloodfillTable {
         System.arraycopy(routerInfos, index + 1, routerInfos, index, --size - index);
         System.arraycopy(positions, index + 1, positions, index, size - index);
         onCameOrWent(position);
+        if (returns != null) returns.onLeft(position, routerInfo);
         onRemoved.accept(routerInfo);
         onChanged.run();
     }

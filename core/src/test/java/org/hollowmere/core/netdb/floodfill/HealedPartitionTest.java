@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 /** All replicas of a record are on the small side of a partition. Readers may learn of their return before its owner. */
 @Tag("slow")
 class HealedPartitionTest {
-    private final VirtualNetwork network = new VirtualNetwork(20, 14);
+    private VirtualNetwork network = new VirtualNetwork(20, 14);
     private final Set<Endpoint> minority = new HashSet<>();
     private final List<Reason> failures = new ArrayList<>();
 
@@ -50,6 +50,33 @@ class HealedPartitionTest {
 
         network.run(50_000);
         lookUp(readers.getFirst().getFirst(), Seed.generate(network.random).address(network.crypto));
+        network.run(5_000);
+        assertThat(failures).endsWith(Reason.NOT_FOUND);
+    }
+
+    /** The other way round: the owner is cut off with too few floodfills to unsettle its key, and is the last to return. */
+    @Test
+    void norDoTheOthersUntilOwnersThatWereCutOffHavePublishedAgain() {
+        network = new VirtualNetwork(40, 14);
+        Stream.concat(network.floodfills.stream(), network.relays.stream()).forEach(this::obeyPartition);
+        Machine home = network.relays.getFirst();
+        App owner = home.host();
+        App reader = network.relays.getLast().hostUnpublished();
+        network.floodfills.stream()
+                .filter(floodfill -> !owner.replicas.contains(floodfill.contact()))
+                .limit(6)
+                .forEach(floodfill -> minority.add(floodfill.endpoint));
+        minority.add(home.endpoint);
+        network.run(100_000);
+
+        minority.retainAll(Set.of(home.endpoint));
+        network.run(20_000);
+        for (int ask = 0; ask < 2; ask++, network.run(10_000))
+            lookUp(reader, owner.destination().address());
+        assertThat(failures).isNotEmpty().doesNotContain(Reason.NOT_FOUND);
+
+        network.run(50_000);
+        lookUp(reader, Seed.generate(network.random).address(network.crypto));
         network.run(5_000);
         assertThat(failures).endsWith(Reason.NOT_FOUND);
     }
