@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.tunnel.path.RelayList;
+import org.hollowmere.core.tunnel.path.SavedGuards;
 import org.hollowmere.core.tunnel.relay.Relay;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
@@ -145,7 +148,7 @@ class FloodfillRecordsTest {
         assertThat(app.destination().isReady()).isTrue();
     }
 
-    /** Relays come while it is down, so that floodfills are no longer guards. Its former guards still offer their backups. */
+    /** Relays come while it is down, and it comes back with some of those as guards. Its former guards still offer their backups. */
     @Test
     void norAGuardOfItsLastRun() {
         var network = new VirtualNetwork(8, 0);
@@ -153,12 +156,21 @@ class FloodfillRecordsTest {
         server.becomeHiddenServer();
         Seed keys = server.host().keys;
         network.run(60_000);
-        byte[] disk = server.router().savedPeers();
+        SavedPeers disk = SavedPeers.read(server.router().savedPeers());
         network.cutOff.add(server.endpoint);
-        for (int i = 0; i < 24; i++) network.join(network.bootstrap());
+        List<RelayList.Entry> others = Stream.generate(() -> network.join(network.bootstrap()))
+                .limit(24)
+                .map(relay -> new RelayList.Entry(relay.contact().withoutZeroRttKey(), 8_000))
+                .toList();
         network.run(90_000);
         network.cutOff.clear();
-        server.restartFrom(SavedPeers.read(disk));
+        server.restartFrom(new SavedPeers(
+                SavedGuards.of(others),
+                disk.peers(),
+                disk.reachability(),
+                disk.peerLists(),
+                disk.passedChecks(),
+                disk.traces()));
         App app = server.open(keys);
 
         assertNoneEverHasBoth(network, server, 45_000);
