@@ -128,13 +128,19 @@ public final class TimeSampler {
     private void round() {
         settle();
         long undecidedUntil = clock.undecidedUntil(quorum());
-        boolean mayBeUnread = !asking.isEmpty() && env.now() < roundAt + peerRpc.ownDelayMillis();
-        if (undecidedUntil == Timers.NEVER && !mayBeUnread) {
+        if (undecidedUntil == Timers.NEVER && !waitsForOwnThread()) {
             roundAt = env.now();
             askSome(clock.isSynchronised() && clock.sampleCount() >= NetworkClock.QUORUM ? 1 : ASK_AT_ONCE);
         }
         next.after(env.jitter(clock.isSynchronised() ? REFRESH_MILLIS : ROUND_MILLIS));
         next.noLaterThan(undecidedUntil);
+    }
+
+    /** The last round's answers may be unread, or new ones would be read only after the table, and so too late. */
+    private boolean waitsForOwnThread() {
+        long delay = peerRpc.ownDelayMillis();
+        if (delay == 0 || roundAt == Long.MIN_VALUE) return false;
+        return !sources.isComplete() || (!asking.isEmpty() && env.now() < roundAt + delay);
     }
 
     private void followUp() {
@@ -148,7 +154,7 @@ public final class TimeSampler {
         peers.removeIf(peer -> isBeingAsked(subnet(peer)) || hasJustAnswered(subnet(peer)));
         // They come last and are not left out, since it may be our own connection that failed.
         peers.sort(Comparator.comparing(peer -> silent.has(subnet(peer))));
-        peers.stream().limit(count).forEach(this::ask);
+        peers.stream().limit(count).forEach(peer -> ask(peer, false));
     }
 
     private boolean isBeingAsked(long subnet) {
@@ -160,7 +166,7 @@ public final class TimeSampler {
         return !clock.isSynchronised() && clock.hasSampleFrom(subnet, env.now() - ASK_AGAIN_MILLIS);
     }
 
-    private void ask(Contact peer) {
+    private void ask(Contact peer, boolean again) {
         long subnet = subnet(peer);
         long askedAt = env.now();
         asking.put(subnet, askedAt);
@@ -176,11 +182,17 @@ public final class TimeSampler {
                 else onAgreement();
                 clock.addSample(subnet, askedAt, pong.wallClock());
                 onSeenAs.accept(pong.seenAs());
+                if (!again && wasReadTooLate(subnet, askedAt)) ask(peer, true);
             }
             settle();
         };
-        if (checking) Pong.askAfresh(peerRpc, peer, listener);
+        if (checking && !again) Pong.askAfresh(peerRpc, peer, listener);
         else Pong.ask(peerRpc, peer, listener);
+    }
+
+    /** A ping on a new link takes two of our own turns. If those are slow, only one on an open link can give a sample. */
+    private boolean wasReadTooLate(long subnet, long askedAt) {
+        return peerRpc.ownDelayMillis() > 0 && !clock.isSynchronised() && !clock.hasSampleFrom(subnet, askedAt);
     }
 
     private void onAgreement() {

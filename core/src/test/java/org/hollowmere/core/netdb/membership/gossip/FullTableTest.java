@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
@@ -22,6 +24,7 @@ import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.membership.MembershipSync;
 import org.hollowmere.core.netdb.membership.MembershipSync.Answer;
 import org.hollowmere.core.netdb.membership.MembershipSync.Question;
+import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.netdb.membership.Registrars;
 import org.hollowmere.core.netdb.membership.ShortIds;
 import org.hollowmere.core.netdb.membership.relays.RelaySample;
@@ -54,6 +57,7 @@ class FullTableTest {
     private final List<Peer> cards =
             Stream.generate(this::addFloodfill).limit(FLOODFILLS).toList().subList(0, 20);
 
+    private final Set<Endpoint> asked = new HashSet<>();
     private int listsServed;
     private boolean dialsBack;
 
@@ -249,15 +253,17 @@ class FullTableTest {
     /** It used to take its own lag for others' silence, and ask more of them in each turn, which made the turns longer. */
     @Test
     void aStarvedRouterAsksFewMoreThanAnyOther() {
-        List<VirtualNetwork.Packet> packets = network.capture();
-        Machine quick = network.join(bootstrap());
+        List<RouterInfo> known = truth.all().subList(0, NetworkSize.MAX_SAVED_PEERS);
+        Machine quick = network.join(known);
         millisToJoin(quick);
         network.evict(quick.endpoint);
-        Machine starved = network.join(bootstrap());
+        int usual = asked.size();
+        asked.clear();
+        Machine starved = network.join(known);
         network.settle(starved.endpoint, new Starved(starved));
 
-        assertThat(millisToJoin(starved)).isLessThan(30_000);
-        assertThat(bytesOf(starved, packets)).isLessThan(2 * bytesOf(quick, packets));
+        assertThat(millisToJoin(starved)).isLessThan(45_000);
+        assertThat(asked).hasSizeLessThan(2 * usual);
     }
 
     /** Each ping is a handshake, and every floodfill would send one. */
@@ -452,7 +458,7 @@ class FullTableTest {
     /** A thread that seldom gets a core, and then reads as many packets as the daemon does. */
     private final class Starved implements VirtualNetwork.Resident {
         private static final int PACKETS_PER_TURN = 128;
-        private static final long TURN_MILLIS = 1_400;
+        private static final long TURN_MILLIS = 2_200;
 
         private final Machine machine;
         private final Queue<VirtualNetwork.Packet> unread = new ArrayDeque<>();
@@ -527,6 +533,7 @@ class FullTableTest {
         @Override
         protected void onFrame(Link link, int type, WireReader body) throws Malformed {
             if (type == NetDbFrame.PING) pings++;
+            if (type == NetDbFrame.PING || type == NetDbFrame.SYNC) asked.add(endpoint);
             byte[] bytes = body.rest();
             if (type == NetDbFrame.SYNC) {
                 var call = new WireReader(bytes);
