@@ -25,7 +25,7 @@ Written by `scripts/journal-index`.
 - [An unlisted router waits for ten minutes if only its far ends are left](only-far-ends-are-left.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A burst on a very narrow line can still lose an accepted message to its deadline](rare-timeouts-on-the-narrowest-lines.md)
-- [Machines that return with many routers stay full, and their restarts miss 45 s](returning-machines-stay-full.md)
+- [Machines that return with many routers are full, and some restarts miss 45 s](returning-machines-stay-full.md)
 - [A hosting range that returns can find the relays full of spare tunnels](returning-range-finds-no-room.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
 - [A router whose round trips take over 5 s is not back within 45 s of a restart](round-trips-over-five-seconds.md)

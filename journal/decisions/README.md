@@ -6,6 +6,7 @@ Written by `scripts/journal-index`.
 - [A hundred thousand streams to one address](a-hundred-thousand-streams.md)
 - [A page of many files](a-page-of-many-files.md)
 - [A phrase that a phone can stretch](a-phrase-that-a-phone-can-stretch.md)
+- [A restart with the full table](a-restart-with-the-full-table.md)
 - [Where a source's start goes](a-sources-start.md)
 - [A transfer's first seconds](a-transfers-first-seconds.md)
 - [An ack is written only when it is certain what it means](acks-only-when-certain.md)
