@@ -32,7 +32,6 @@ Written by `scripts/journal-index`.
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [Under six floods at once, a router fails an honest user's messages and counts dropped cells](siege-fails-the-honest-user.md)
-- [In `browse`, a site can count its visitor's requests to other sites](sites-count-each-others-requests.md)
 - [Whoever knows a `.b32.i2p` name can make its lookups time out](squatted-name-leads-nowhere.md)
 - [A large database, very many streams or many stuck readers cause stalls](stalls-under-large-loads.md)
 - [Beside relays that are starved of CPU, builds time out, and one of those relays refuses none](starved-relay-answers-builds-late.md)
@@ -784,6 +783,7 @@ Written by `scripts/journal-index`.
 - [A silent SAM stream ended as if complete when its router died early](silent-stream-ends-cleanly.md)
 - [A router that was sent a packet did not always count as a witness](silent-witnesses.md)
 - [A pool with one tunnel could have no route to a peer](single-tunnel-has-no-route.md)
+- [In `browse`, a site could count its visitor's requests to other sites](sites-count-each-others-requests.md)
 - [A sleeping router crashed when an upload had taken another destination's tunnels](sleeper-crashes-at-tunnel-limit.md)
 - [A reader at a router that sleeps was not shown what another router stored](sleeper-never-sees-direct-mail.md)
 - [On a device that sleeps, `open` waited for an earlier reader's ack](sleeping-open-waits-behind-an-ack.md)

@@ -18,12 +18,17 @@ final class ParallelRequests {
 
     private ParallelRequests() {}
 
-    /** A proxy auto-config script, as a link. With TLS every further connection would cost a handshake, so it uses one name. */
+    /**
+     * A proxy auto-config script, as a link. With TLS every further connection would cost a handshake, so it uses one name.
+     * Each site has its own count, since it can tell which name a request took.
+     */
     static String proxyScript(int socksPort) {
         String script = """
-            var requests = 0;
-            function FindProxyForURL(url) {
-              return "SOCKS5 proxy" + (url.startsWith("http:") ? requests++ %% %d : 0) + ".invalid:%d";
+            var requests = new Map();
+            function FindProxyForURL(url, host) {
+              if (!url.startsWith("http:")) return "SOCKS5 proxy0.invalid:%2$d";
+              requests.set(host, (requests.get(host) || 0) + 1);
+              return "SOCKS5 proxy" + requests.get(host) %% %1$d + ".invalid:%2$d";
             }
             """.formatted(PROXY_NAMES, socksPort);
         return "data:application/x-ns-proxy-autoconfig;base64,"
