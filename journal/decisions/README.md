@@ -160,6 +160,7 @@ Written by `scripts/journal-index`.
 - [When a popular destination dies](vanished-destinations.md)
 - [How a server tells its visitors apart](visitors-of-a-site.md)
 - [What an ack names](what-an-ack-names.md)
+- [What links can still save, and rests that end when the cores have room](what-links-can-save.md)
 - [Who holds a seat](who-holds-a-seat.md)
 - [Work that is in the history, but not in the tree](work-beside-the-tree.md)
 - [Writing to one host](writing-to-one-host.md)

@@ -28,3 +28,6 @@ To take one up, apply its difference from its base: `git diff --binary BASE TIP 
 | `e993d6bc` | `743daefe` | The same, for quicker repairs | It is only for measuring |
 | `0803aaa6` | `0009c153` | Scripts that measured [a start](a-cheaper-start.md) | It is only for measuring |
 | `73701a0b` | `1ca0d919` | A profile of the starts in a storm | It is only for measuring |
+| `652b93e9` | `deecd76e` | [A longer first timeout, and fewer acks of gaps](what-links-can-save.md) | `outage` was worse on three seeds of three |
+| `1d4265c9` | `3b1600ef` | Counting packets and wake-ups by kind, with switches for acks and keepalives | It is only for measuring |
+| `f52fc913` | `76cc843e` | [Keeping reflectors open without a wake-up](what-links-can-save.md) | It saves 2.5% of the wake-ups, but a case of `SharedCoresTest` fails with it |

@@ -61,4 +61,4 @@ The same command, at d7dd9fb4. The third version is that with the [rest on full 
 
 Two pairs just before, with an older event loop, gave 8% more and 6% less CPU at 150, and a p50 of 29 and 32 ms against 7 and 8 at 50.
 
-**So hosts take no more CPU, but the first phase waits 20 ms longer.** The cause is not mail: it is the routers' rest. Opening the drops fills the four cores for 5 s, and the rest is smoothed over 10 s, so it outlasts that. It also saves a tenth of the CPU there. Without it the versions cannot be told apart.
+**So hosts take no more CPU, but the first phase waits 20 ms longer.** The cause is not mail: it is the routers' rest. Opening the drops fills the four cores for 5 s, and the rest is smoothed over 10 s, so it outlasts that. It also saves a tenth of the CPU there. Without it the versions cannot be told apart. The rest [now ends within seconds](../decisions/what-links-can-save.md#rests-only-while-the-cores-have-little-idle-time).
