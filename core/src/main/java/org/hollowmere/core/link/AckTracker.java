@@ -5,8 +5,8 @@ import org.hollowmere.core.wire.Bytes;
 
 /**
  * The receiving half of a link's loss recovery: it records what has arrived, decides when an ack is due, and writes it.
- * An out-of-order packet is acknowledged at once (RFC 9000, section 13.2.1), but only until the path has been seen to
- * reorder packets.
+ * An out-of-order packet is acknowledged at once (RFC 9000, section 13.2.1), but only on a busy link, and until the path has
+ * been seen to reorder packets.
  */
 final class AckTracker {
     /** How many of the newest packets are remembered, and so can be acknowledged. */
@@ -67,7 +67,7 @@ final class AckTracker {
     }
 
     boolean isUrgent() {
-        return pinged || outOfOrder || unreported >= PACKETS_PER_ACK;
+        return pinged || (outOfOrder && inBurst > SHORT_BURST) || unreported >= PACKETS_PER_ACK;
     }
 
     /** Whether the next ack may be marked {@link Deferrable}, because its receiver need not act on it at once. */

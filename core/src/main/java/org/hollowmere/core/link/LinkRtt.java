@@ -7,8 +7,11 @@ import org.hollowmere.core.flow.RttEstimator;
  * having been lost. That margin follows the measured jitter, and the reordering that has been seen (RFC 8985).
  */
 final class LinkRtt {
-    /** Most round trips are shorter. A timeout that covered all of them would make every lost initiation expensive. */
-    private static final int INITIAL_TIMEOUT_MILLIS = 200;
+    /** Most round trips are shorter. */
+    private static final int ASSUMED_MILLIS = 200;
+
+    /** Enough between continents. A longer one would make every lost initiation expensive. */
+    private static final int MAX_FIRST_TIMEOUT_MILLIS = 330;
 
     /** By way of a satellite. A link that was dialled while everything was late has never been timed without that. */
     private static final int LONGEST_ROUTE_MILLIS = 800;
@@ -27,6 +30,14 @@ final class LinkRtt {
      */
     static final class Ensemble {
         private float deviation;
+
+        /** The longest first round trip of the last few dozen links. It is the timeout until a link has its own. */
+        private float firstTimeout;
+
+        private void onFirstSample(int millis) {
+            int timeout = Math.min(millis + AckTracker.MAX_ACK_DELAY_MILLIS, MAX_FIRST_TIMEOUT_MILLIS);
+            firstTimeout = Math.max(timeout, firstTimeout - firstTimeout / 256);
+        }
     }
 
     private final Ensemble ensemble;
@@ -46,7 +57,7 @@ final class LinkRtt {
     }
 
     int smoothed() {
-        return isKnown() ? (int) estimate.mean() : INITIAL_TIMEOUT_MILLIS;
+        return isKnown() ? (int) estimate.mean() : ASSUMED_MILLIS;
     }
 
     int latest() {
@@ -57,6 +68,7 @@ final class LinkRtt {
         latest = millis;
         if (!isKnown()) {
             estimate.start(millis, ensemble.deviation);
+            ensemble.onFirstSample(millis);
             return;
         }
         float error = Math.min(millis - estimate.mean(), estimate.mean() + MAX_ERROR_MILLIS);
@@ -90,7 +102,7 @@ final class LinkRtt {
     int probeTimeout() {
         return isKnown()
                 ? (int) (estimate.mean() + margin() + AckTracker.MAX_ACK_DELAY_MILLIS)
-                : INITIAL_TIMEOUT_MILLIS;
+                : Math.max(ASSUMED_MILLIS, (int) ensemble.firstTimeout);
     }
 
     /**

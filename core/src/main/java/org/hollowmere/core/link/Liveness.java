@@ -5,7 +5,7 @@ package org.hollowmere.core.link;
  * actually sent and not in time, so a router that was itself paused or congested does not declare its neighbours dead.
  */
 final class Liveness {
-    private static final int MAX_PROBE_GAP_MILLIS = 160;
+    static final int MAX_PROBE_GAP_MILLIS = 160;
 
     /** Two consecutive losses are rare, and the third probe is sent about three round trips after the frame. */
     private static final int PROBES_TO_SUSPECT = 3;

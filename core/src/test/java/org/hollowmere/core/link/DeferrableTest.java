@@ -82,6 +82,19 @@ class DeferrableTest {
     }
 
     @Test
+    void aLinkIsTimedAndKeptOpenAsAReflectorWithoutWakingEitherEnd() {
+        sender.choose(receiver);
+        link.release();
+        network.run(5_000);
+        network.log.clear();
+        network.run(100_000);
+
+        assertThat(link.isAlive()).isTrue();
+        assertThat(marks(sender)).hasSize(5).containsOnly(true);
+        assertThat(marks(receiver)).hasSize(5).containsOnly(true);
+    }
+
+    @Test
     void theAnswerToAPingMayNot() {
         ((LinkEnd) link).ping();
         network.run(200);
@@ -104,6 +117,19 @@ class DeferrableTest {
         link.send(Node.frame(2, 100));
         network.run(100);
         assertThat(marks(receiver)).containsExactly(false);
+    }
+
+    @Test
+    void aShortBurstThatIsReorderedIsNotReportedAsALoss() {
+        network.delay += 5;
+        link.send(Node.frame(1, 100));
+        network.run(2);
+        network.delay -= 5;
+        link.send(Node.frame(2, 100));
+        network.run(200);
+
+        assertThat(receiver.received).containsExactly(2, 1);
+        assertThat(marks(receiver)).containsExactly(true);
     }
 
     private void sendUnhurried(int number) {

@@ -23,6 +23,21 @@ class LivenessTest {
     }
 
     @Test
+    void aSecondDialToAnotherContinentIsNotRepeatedAndOneToNobodyIsSoonSuspected() {
+        network.delay = 150;
+        a.connect(network.add());
+        long probes = a.counter("link_probes");
+        a.dial(b).send(Node.frame(1, 4));
+        network.run(1_000);
+        assertThat(b.received).containsExactly(1);
+        assertThat(a.counter("link_probes")).isEqualTo(probes);
+
+        Node dead = network.add();
+        dead.frozen = true;
+        assertThat(network.runUntil(a.dial(dead)::isSuspected)).isLessThan(700);
+    }
+
+    @Test
     void aFrameToARestartedNeighbourFailsTheLinkAndTheNextDialWorks() {
         Link link = a.connect(b);
         b.restart();
