@@ -26,7 +26,7 @@ record TransportWriter(
         byte[] packet = context.uplink().packet();
         int start = handshake.writeHandshake(packet);
         boolean mayWait =
-                least == null ? flags == 0 : flags == Packets.CLOCK && queue.isUnhurried() && !acks.isInBurst();
+                (flags & ~Packets.CLOCK) == 0 && (least == null || (queue.isUnhurried() && !acks.isInBurst()));
         boolean deferrable = mayWait && start == 0 && acks.isDeferrable();
         packet[start] = (byte)
                 (Packets.TRANSPORT | (dialler ? Packets.FROM_DIALLER : 0) | (deferrable ? Packets.DEFERRABLE : 0));

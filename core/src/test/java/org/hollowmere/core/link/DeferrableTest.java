@@ -82,6 +82,19 @@ class DeferrableTest {
     }
 
     @Test
+    void aLinkIsTimedAndKeptOpenAsAReflectorWithoutWakingEitherEnd() {
+        sender.choose(receiver);
+        link.release();
+        network.run(5_000);
+        network.log.clear();
+        network.run(100_000);
+
+        assertThat(link.isAlive()).isTrue();
+        assertThat(marks(sender)).hasSize(5).containsOnly(true);
+        assertThat(marks(receiver)).hasSize(5).containsOnly(true);
+    }
+
+    @Test
     void theAnswerToAPingMayNot() {
         ((LinkEnd) link).ping();
         network.run(200);
