@@ -92,6 +92,11 @@ public final class DeliveryWindow {
         return inFlight < size;
     }
 
+    /** Whether little is in flight, and nothing has shown the path to be narrow. */
+    public boolean isUnused() {
+        return inFlight < LEAST_BYTES && size >= FIRST_BYTES && !isReported();
+    }
+
     public Flight onSent(int bytes) {
         var flight = new Flight(bytes);
         inFlight += bytes;

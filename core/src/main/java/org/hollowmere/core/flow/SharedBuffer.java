@@ -27,6 +27,11 @@ public final class SharedBuffer {
             assert held >= 0;
         }
 
+        /** Whether over half of the whole is free. */
+        public boolean isAmple() {
+            return 2 * used < capacity;
+        }
+
         public long held() {
             return held;
         }

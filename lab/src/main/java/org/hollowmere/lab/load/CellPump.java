@@ -8,6 +8,7 @@ import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.LinkListener;
+import org.hollowmere.core.link.Links;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.cell.BuildRecord;
 import org.hollowmere.core.tunnel.cell.BuildReply;
@@ -71,7 +72,7 @@ public final class CellPump implements LinkListener {
         int type = in.u8();
         long hopId = in.i64();
         if (type == TunnelFrame.BUILD) {
-            sink = new CreditWindow(env.timers(), link, hopId, rate);
+            sink = new CreditWindow(env.timers(), link, hopId, rate, () -> Links.NO_LIMIT);
             link.send(TunnelFrame.start(TunnelFrame.ANSWER, hopId)
                     .zeros(BuildReply.SIZE)
                     .toBytes());

@@ -68,6 +68,9 @@ final class Lookup {
         /** Whether a caller is waiting that has neither a lease set nor a recent negative result for the address. */
         boolean isFirstContact();
 
+        /** Whether a replica, or even two, may still have the record of an earlier run. */
+        boolean mayBeLeftBehind();
+
         /** Whether it may send a request in each round, whatever the windows say. */
         boolean isUrgent();
 
@@ -191,6 +194,7 @@ final class Lookup {
             hedges = 1;
             count += hedges;
         }
+        if (asks == 0 && !crowded && listener.mayBeLeftBehind()) count++;
         long timeout = 0;
         for (int i = 0; i < count && mayAsk(i == 0); i++) {
             // Under overload many lookups of a popular key get this far, so half of the requests still go to cache

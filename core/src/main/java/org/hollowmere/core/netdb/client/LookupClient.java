@@ -270,7 +270,8 @@ public final class LookupClient {
         }
 
         /** When a small network loses relays, a replica may become the owner's guard, and is then sent no new record. */
-        private boolean mayBeLeftBehind() {
+        @Override
+        public boolean mayBeLeftBehind() {
             return table.subnetCount() <= Replication.REPLICAS && tunnelRpc.hasSeenFailureRecently() && !isRefresh();
         }
 

@@ -1,8 +1,12 @@
 package org.hollowmere.core.stream.receive;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.hollowmere.core.stream.memory.MemoryBudget;
 import org.hollowmere.core.stream.wire.Fragment;
 import org.hollowmere.core.stream.wire.MessageFrame;
+import org.hollowmere.core.stream.wire.Parity;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
 
@@ -13,6 +17,10 @@ final class IncomingMessage {
     final long firstSeen;
     final int size;
     private byte[][] fragments;
+
+    /** Always fewer than are missing in their group, so they fit in what was reserved for those. */
+    private List<Fragment> parity = List.of();
+
     private int missingBytes;
     private boolean reserved;
     private boolean forfeited;
@@ -57,6 +65,40 @@ final class IncomingMessage {
     }
 
     void add(Fragment fragment) {
+        put(fragment);
+        if (!parity.isEmpty()) repair(groupOf(fragment));
+    }
+
+    /** Its sender relies on none of it, so it is ignored unless the whole message has its memory. */
+    void addParity(Fragment fragment) throws Malformed {
+        if (fragment.frameSize() != size) throw new Malformed("a message changed its size");
+        if (isWhole() || !(reserved || borrowed)) return;
+        if (parity.stream().anyMatch(kept -> kept.index() == fragment.index())) return;
+        if (parity.isEmpty()) parity = new ArrayList<>();
+        parity.add(fragment);
+        repair(groupOf(fragment));
+    }
+
+    private int groupOf(Fragment fragment) {
+        return (fragment.index() - (fragment.isParity() ? fragments.length : 0)) % Parity.groups(fragments.length);
+    }
+
+    private void repair(int group) {
+        var missing = new ArrayList<Integer>();
+        for (int i = group; i < fragments.length; i += Parity.groups(fragments.length))
+            if (fragments[i] == null) missing.add(i);
+        List<Fragment> rows =
+                parity.stream().filter(kept -> groupOf(kept) == group).toList();
+        if (rows.isEmpty() || rows.size() < missing.size()) return;
+        byte[][] found = Parity.decode(fragments, missing, rows);
+        for (int i = 0; i < found.length; i++) {
+            int index = missing.get(i);
+            put(new Fragment(0, size, index, Arrays.copyOf(found[i], Fragment.length(size, index))));
+        }
+        parity.removeIf(kept -> groupOf(kept) == group);
+    }
+
+    private void put(Fragment fragment) {
         assert fragments[fragment.index()] == null;
         fragments[fragment.index()] = fragment.bytes();
         missingBytes -= fragment.bytes().length;
@@ -75,6 +117,7 @@ final class IncomingMessage {
         int before = charge();
         forfeited |= reserved;
         reserved = false;
+        if (!borrowed) parity = List.of();
         return before - charge();
     }
 
@@ -87,5 +130,6 @@ final class IncomingMessage {
 
     void onHandedOver() {
         fragments = HANDED_OVER;
+        parity = List.of();
     }
 }

@@ -13,7 +13,7 @@ public final class PendingAcks {
     /**
      * The ACK delay. It lets one ACK cover many fragments and carry the receipt. A new receipt is sent without delay.
      */
-    private static final long HOLD_MILLIS = 60;
+    public static final long HOLD_MILLIS = 60;
 
     /**
      * While a destination's ACKs queue, a repeated datagram is not answered this soon after an ACK, which it has

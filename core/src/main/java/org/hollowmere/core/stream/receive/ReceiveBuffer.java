@@ -89,6 +89,7 @@ public final class ReceiveBuffer implements Reassembly {
     public Fate add(Fragment fragment, long now) throws Malformed {
         if (fragment.seq() < handedOver) return Fate.KNOWN;
         IncomingMessage message = messages.get(fragment.seq());
+        if (fragment.isParity()) return addParity(message, fragment, now);
         if (message != null && message.has(fragment)) return Fate.KNOWN;
         if (message == null && mayBorrowFor(fragment)) message = begin(fragment, true, now);
         if (message != null && message.borrowed) {
@@ -118,6 +119,14 @@ public final class ReceiveBuffer implements Reassembly {
             message.overflowed += more;
         }
         fragmentsReceived++;
+        return Fate.NEW;
+    }
+
+    private Fate addParity(@Nullable IncomingMessage message, Fragment fragment, long now) throws Malformed {
+        if (message == null || message.isWhole()) return Fate.KNOWN;
+        message.addParity(fragment);
+        if (!message.isWhole()) return Fate.KNOWN;
+        if (!message.borrowed) receiveBudget.onFinished(message.size - message.overflowed, now);
         return Fate.NEW;
     }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.flow.DeliveryWindow;
+import org.hollowmere.core.flow.Overtaking;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timers;
@@ -59,6 +60,8 @@ public final class PeerFlow {
     /** By lease, the last used last. */
     private final LinkedHashMap<Long, Gateway> gateways = new LinkedHashMap<>(2);
 
+    private final Overtaking overtaking = new Overtaking();
+    private @Nullable JumpStart jumpStart;
     private long arrivedAt = Long.MIN_VALUE;
     private long openedAt = Long.MIN_VALUE;
     private long restUntil = Long.MIN_VALUE;
@@ -74,6 +77,46 @@ public final class PeerFlow {
 
     public ReadyQueue queue(Lane lane) {
         return queues.computeIfAbsent(lane, _ -> new ReadyQueue(timers, roundTrips, lane));
+    }
+
+    /** A transfer has fragments to send, and the network has no queues that we know of. */
+    public void jumpStartIfIdle() {
+        if (window.isUnused() && (jumpStart == null || jumpStart.mayBeRepeated()) && !isBusy())
+            jumpStart = new JumpStart(timers, this::onRoom);
+    }
+
+    /** Whether fragments of this lane may go to the lease now. A few of a conversation pass the windows that a transfer fills. */
+    public boolean hasRoom(Lane lane, Tunnel.Outbound tunnel, Lease lease) {
+        if (lane == Lane.TRANSFERS && jumpStart != null && lease.broadband()) {
+            if (jumpStart.allows(tunnel, lease)) return true;
+            if (jumpStart.overrulesWindows()) return false;
+        }
+        if (lane == Lane.CONVERSATIONS && overtaking.isEarned()) return true;
+        // What is on its way to a peer's dead leases must not keep back what would find its restart.
+        return hasRoomAt(lease) && (lane == Lane.RESTARTS || window.hasRoom());
+    }
+
+    public void onSent(Lane lane, Tunnel.Outbound tunnel, Lease lease, int bytes) {
+        if (lane != Lane.TRANSFERS) {
+            overtaking.take();
+            return;
+        }
+        overtaking.onLongPacket();
+        if (jumpStart != null) jumpStart.onSent(tunnel, lease, bytes);
+    }
+
+    /** Whether a queue of this length at a gateway is only that of a transfer's first flight. */
+    public boolean explains(Lease lease, long queueMillis) {
+        return lease.broadband()
+                && jumpStart != null
+                && jumpStart.isUnderWay()
+                && queueMillis <= CongestionWindow.FIRST_FLIGHT_QUEUE_MILLIS;
+    }
+
+    /** A gateway has reported a queue that is not {@linkplain #explains explained}, or had no room. */
+    public void onQueue() {
+        window.onQueue();
+        if (jumpStart != null && jumpStart.isUnderWay()) jumpStart.onTooFast();
     }
 
     public boolean hasRoomAt(Lease lease) {
@@ -105,6 +148,7 @@ public final class PeerFlow {
     public void onArrived(Lease lease) {
         arrivedAt = timers.now();
         retries.onAnswered();
+        if (jumpStart != null) jumpStart.onAnswered();
         Gateway gateway = gateways.get(lease.id());
         if (gateway != null) gateway.goneUntil = Long.MIN_VALUE;
     }

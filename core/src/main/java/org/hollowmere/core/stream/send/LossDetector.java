@@ -48,6 +48,9 @@ final class LossDetector {
     /** A retransmission costs one unit of the retry budget for each this many datagrams. */
     private static final int DATAGRAMS_PER_RETRY = 4;
 
+    /** Fewer on a route make no queue that a short datagram could pass for long. */
+    private static final int QUEUED_FROM_DATAGRAMS = 32;
+
     private static final class Sent {
         final int counter;
         final Route route;
@@ -69,6 +72,14 @@ final class LossDetector {
             this.round = round;
             this.slices = slices;
             this.awaited = awaited;
+        }
+
+        boolean isLong() {
+            return !slices.isEmpty() && slices.getFirst().length() == Fragment.MAX_BYTES;
+        }
+
+        boolean isOvertaken() {
+            return route.hasDeliveredAfter(counter, isLong() && route.inFlight > QUEUED_FROM_DATAGRAMS);
         }
 
         boolean isNeeded() {
@@ -197,7 +208,7 @@ final class LossDetector {
             if (datagram.counter == ack.latest() && ack.delayMillis() < Ack.MAX_DELAY) measure(datagram, ack);
             answered |= datagram.awaited || datagram.isNeeded();
             if (!datagram.slices.isEmpty() && datagram.at >= peerFullAt) peerFullAt = Long.MIN_VALUE;
-            datagram.route.onArrived(datagram.counter, now);
+            datagram.route.onArrived(datagram.counter, datagram.isLong(), now);
             datagram.slices.forEach(sendBuffer::onArrived);
             if (datagram == patientReply) patientReply = null;
             routes.onWorked(datagram.route);
@@ -234,7 +245,7 @@ final class LossDetector {
         for (Sent datagram : sent) {
             if (!datagram.awaited || now < overdueAt(datagram, queueDelay)) continue;
             Route route = datagram.route;
-            if (isPeerFull() || route.highestArrived > datagram.counter) {
+            if (isPeerFull() || datagram.isOvertaken()) {
                 lose(datagram);
             } else if (datagram.at <= route.busyAt) {
                 // The gateway was reported busy, so the tunnel is not suspected. The route still gets a strike, since
@@ -256,6 +267,22 @@ final class LossDetector {
         return awaited < before;
     }
 
+    /**
+     * The peer has a wide lease. What is queued for a narrow one would hold up the receipts for all that overtakes it, so it is
+     * sent again, unless it will be there before a copy. A copy meets no queue, so its round trip is shorter than those measured.
+     */
+    void overtakeNarrowLeases() {
+        long copyMillis = 2L * roundTrip.millis() / 3;
+        for (Sent datagram : sent.reversed()) {
+            Route route = datagram.route;
+            if (!datagram.awaited || route.lease.wide() || route.inFlight <= route.deliversIn(copyMillis, env.now()))
+                continue;
+            stopAwaiting(datagram);
+            datagram.judged = true;
+            datagram.slices.forEach(sendBuffer::onSlowRoute);
+        }
+    }
+
     /** Like {@link #giveUpOn}, but skips routes that are still delivering, as a retired tunnel does for a while. */
     boolean giveUpOnUnlessMoving(Predicate<Route> suspected) {
         long lately = env.now() - roundTrip.millis() / 4;
@@ -268,6 +295,7 @@ final class LossDetector {
         assert last.awaited;
         CongestionWindow atPeer = peer.get().windowAt(last.route.lease);
         last.flights = List.of(last.route.tunnel.window(lane).onSent(bytes), atPeer.onSent(bytes));
+        peer.get().onSent(lane, last.route.tunnel, last.route.lease, bytes);
         last.toPeer = peer.get().window.onSent(bytes);
         // The other streams have measured the gateway's queue, which this one may not have met yet.
         if (atPeer.isReduced()) last.route.roundTrip = Math.max(last.route.roundTrip, (int) atPeer.roundTripMillis());
@@ -358,7 +386,7 @@ final class LossDetector {
         // dropped.
         timeout += 2 * queueDelay;
         if (route.inFlight > PROBES) timeout += 2 * (route.tunnel.queueDelayMillis() + route.gatewayDelay(env.now()));
-        if (route.highestArrived > datagram.counter) return datagram.at + timeout;
+        if (datagram.isOvertaken()) return datagram.at + timeout;
         if (datagram.toPeer != null) timeout = behindOthers(datagram.toPeer, timeout);
         if (route.roundTrip == 0 && roundTrip.millis() > 0) timeout += timeout / 4;
         long max = Math.max(timeout, sendBuffer.isEmpty() ? MAX_IDLE_TIMEOUT_MILLIS : RestartTimers.MAX_RESEND_DELAY);
@@ -389,7 +417,8 @@ final class LossDetector {
 
     /** Suspects the route of a missing datagram that needed no ACK, such as an ACK or a hedged copy of one. */
     private void judge(Sent datagram) {
-        if (!datagram.judged && datagram.route.highestArrived < datagram.counter) routes.onSilent(datagram.route);
+        if (!datagram.judged && !datagram.route.hasDeliveredAfter(datagram.counter - 1, false))
+            routes.onSilent(datagram.route);
         datagram.judged = true;
     }
 

@@ -54,12 +54,13 @@ public final class ReplyLeases {
         confirmed = true;
     }
 
-    /** The peer is sending a transfer, so it is offered the tunnels for those. It keeps them while they last. */
-    void onTransfer() {
+    /** The peer is sending a transfer, so it is offered the tunnels for those. It keeps them while they last. Returns whether any is new. */
+    boolean onTransfer() {
         List<Tunnel.Inbound> current = env.tunnels().forTransfers();
-        if (forTransfers.containsAll(current)) return;
+        if (forTransfers.containsAll(current)) return false;
         forTransfers = current;
         stale = true;
+        return true;
     }
 
     boolean hasInnerHop(Contact gateway) {

@@ -1,6 +1,7 @@
 package org.hollowmere.core.stream.send;
 
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.stream.receive.PendingAcks;
 import org.hollowmere.core.stream.schedule.SendScheduler;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.client.Tunnel;
@@ -10,6 +11,7 @@ final class Route {
     private static final long STRIKES_LAST_MILLIS = 20_000;
 
     private static final int MAX_STRIKES = 4;
+    private static final long PAUSE_MILLIS = 500;
 
     final Tunnel.Outbound tunnel;
     Lease lease;
@@ -17,12 +19,18 @@ final class Route {
     int inFlight;
     int handshakeAttempt = -1;
     int roundTrip;
-    int highestArrived = -1;
     long lastUsed;
     long busyAt = Long.MIN_VALUE;
     long lastArrival = Long.MIN_VALUE;
     long backoffUntil = Long.MIN_VALUE;
 
+    private int highestArrived = -1;
+    private int highestLongArrived = -1;
+
+    /** The datagrams that have arrived since its last pause, and when that ended. */
+    private int arrivedInRun;
+
+    private long runBeganAt;
     private long gatewayDelay;
     private long delayedAt;
     private int strikes;
@@ -88,7 +96,23 @@ final class Route {
         backoffUntil = now + millis;
     }
 
-    void onArrived(int counter, long now) {
+    /** Whether a later datagram has arrived. Relays let short ones pass long ones, so those say nothing of a long one. */
+    boolean hasDeliveredAfter(int counter, boolean isLong) {
+        return (isLong ? highestLongArrived : highestArrived) > counter;
+    }
+
+    /** How many datagrams it would deliver in this time, at the rate that it has lately shown. */
+    long deliversIn(long millis, long now) {
+        return lastArrival < now - PAUSE_MILLIS ? 0 : arrivedInRun * millis / (now - runBeganAt);
+    }
+
+    void onArrived(int counter, boolean isLong, long now) {
+        if (lastArrival < now - PAUSE_MILLIS) {
+            arrivedInRun = 0;
+            runBeganAt = now - PendingAcks.HOLD_MILLIS;
+        }
+        arrivedInRun++;
+        if (isLong) highestLongArrived = Math.max(highestLongArrived, counter);
         strikes = 0;
         highestArrived = Math.max(highestArrived, counter);
         lastArrival = now;

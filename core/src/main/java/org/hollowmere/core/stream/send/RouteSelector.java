@@ -271,7 +271,7 @@ final class RouteSelector {
                     bestTunnel = null;
                     obstacle = Obstacle.WINDOW;
                 }
-                if (!hasRoomAt(lease, need)) continue;
+                if (!hasRoomAtPeer(tunnel, lease, need)) continue;
                 if (!hasRoom(tunnel, need)) {
                     obstacle = Obstacle.ROOM;
                     continue;
@@ -357,7 +357,7 @@ final class RouteSelector {
         return isHealthy(route)
                 && (route.lease.wide() || !keepsToWideLeases())
                 && !isBackedOff(route.lease, used)
-                && hasRoomAt(route.lease, need)
+                && hasRoomAtPeer(route.tunnel, route.lease, need)
                 && hasRoom(route.tunnel, need)
                 && !replyLeases.hasInnerHop(route.gateway())
                 && !replyLeases.isAllGone()
@@ -372,11 +372,10 @@ final class RouteSelector {
         return need == Need.WINDOW_AND_ROOM ? conflicts.permits(tunnel, gateway) : !tunnel.hasInnerHop(gateway);
     }
 
-    /** What is on its way to a peer's dead leases must not keep back what would find its restart. */
-    private boolean hasRoomAt(Lease lease, Need need) {
+    /** A probe passes the peer's window, so that what is on its way to dead leases cannot hide a restart. */
+    private boolean hasRoomAtPeer(Tunnel.Outbound tunnel, Lease lease, Need need) {
         if (!need.hasWindow()) return true;
-        boolean findsRestart = need == Need.PROBE || lane.get() == Lane.RESTARTS;
-        return peer.get().hasRoomAt(lease) && (findsRestart || peer.get().window.hasRoom());
+        return need == Need.PROBE ? peer.get().hasRoomAt(lease) : peer.get().hasRoom(lane.get(), tunnel, lease);
     }
 
     private boolean hasRoom(Tunnel.Outbound tunnel, Need need) {

@@ -325,8 +325,7 @@ public final class StreamSender implements Sender {
             // Leases in the peer's first answer are a subset of its published ones, and do not withdraw the others.
             if (routes.onPushed(cloves.leases()) && heardFromPeer)
                 writer.repeatHandshakeIf(lossDetector.giveUpOnUnlessMoving(route -> !routes.isOpen(route)));
-            // What is queued at a narrow gateway would hold up the receipts for all that overtakes it.
-            if (routes.keepsToWideLeases()) lossDetector.giveUpOn(route -> !route.lease.wide());
+            if (routes.keepsToWideLeases()) lossDetector.overtakeNarrowLeases();
         }
 
         if (!cloves.known().isEmpty()) replyLeases.onKnownToPeer(cloves.known());
@@ -339,7 +338,7 @@ public final class StreamSender implements Sender {
     }
 
     public void onTransferFromPeer() {
-        replyLeases.onTransfer();
+        if (replyLeases.onTransfer()) oweReceipt();
     }
 
     public void onInitPaid() {
@@ -416,10 +415,11 @@ public final class StreamSender implements Sender {
      * lost.
      */
     private void onQueueAtGateway(Route route, boolean busy, long waitMillis) {
+        if (!busy && route.inFlight > 0 && flow().explains(route.lease, waitMillis)) return;
         route.onQueueAtGateway(waitMillis, env.now());
         if (busy) route.busyAt = env.now();
         if (route.inFlight == 0) return;
-        flow().window.onQueue();
+        flow().onQueue();
         CongestionWindow window = flow().windowAt(route.lease);
         if (!busy) {
             window.onQueue(waitMillis, route.tunnel.roundTripMillis());
@@ -543,6 +543,8 @@ public final class StreamSender implements Sender {
             return Progress.IDLE;
         }
         lane = windowLane();
+        if (lane == Lane.TRANSFERS && !env.load().wasCongested() && !env.load().doQueuesPersist())
+            flow().jumpStartIfIdle();
         Route route = routes.choose(Need.WINDOW_AND_ROOM, null);
         heldByPeer = route == null && routes.obstacle() != RouteSelector.Obstacle.ROOM;
         fragmentsStranded = route == null && routes.obstacle() == RouteSelector.Obstacle.NO_LEASE;

@@ -37,6 +37,12 @@ public record MessageFrame(long deadline, Message message) {
 
     public Fragment fragment(long seq, int index) {
         int size = sizeOf(message);
+        int count = Fragment.count(size);
+        if (index >= count) {
+            byte[] parity =
+                    Parity.encode(count, index - count, i -> fragment(seq, i).bytes());
+            return new Fragment(seq, size, index, parity);
+        }
         int length = Fragment.length(size, index);
         int from = index * Fragment.MAX_BYTES;
         int dataAt = size - message.data().length;

@@ -44,6 +44,11 @@ public enum CellFormat {
         this.payloads = payloads;
     }
 
+    /** Whether a cell, its frame or its payload has one of the two smaller sizes, or a datagram fits those. */
+    public static boolean isShort(int length) {
+        return length < (MEDIUM_DATAGRAM + MAX_DATAGRAM) / 2;
+    }
+
     public int maxPayload() {
         return MAX_SIZE - overhead;
     }

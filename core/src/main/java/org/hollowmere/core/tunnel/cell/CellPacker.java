@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.hollowmere.core.flow.FairQueue;
+import org.hollowmere.core.flow.Overtaking;
 import org.hollowmere.core.time.Timers;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class CellPacker {
     private byte @Nullable [] lone;
 
     private long loneSource;
+    private final Overtaking overtaking = new Overtaking();
     private int bytes;
     private int items;
     private boolean flushDue;
@@ -58,6 +60,7 @@ public final class CellPacker {
     }
 
     public void add(long sourceId, byte[] item) {
+        if (!CellFormat.isShort(item.length)) overtaking.onLongPacket();
         if (items == 0) {
             lone = item;
             loneSource = sourceId;
@@ -121,8 +124,18 @@ public final class CellPacker {
 
     private void enqueue(long sourceId, byte[] item) {
         Source source = sources.computeIfAbsent(sourceId, Source::new);
-        source.waiting.add(new Item(item, timers.now()));
+        Item first = source.waiting.peek();
+        // One that overtakes takes on the age of the queue, which is measured at its head.
+        if (first != null && overtakes(item, first)) source.waiting.addFirst(new Item(item, first.since));
+        else source.waiting.add(new Item(item, timers.now()));
         scheduler.setActive(source.flow, true);
+    }
+
+    private boolean overtakes(byte[] item, Item first) {
+        return CellFormat.isShort(item.length)
+                && !CellFormat.isShort(first.bytes.length)
+                && first.since < timers.now()
+                && overtaking.take();
     }
 
     private void flush() {

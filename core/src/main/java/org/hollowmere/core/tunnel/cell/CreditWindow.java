@@ -1,17 +1,18 @@
 package org.hollowmere.core.tunnel.cell;
 
+import java.util.function.IntSupplier;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The receiving half of {@link CellSender}: it grants credit. The window grows while cells leave at once. When they
- * queue, it shrinks to 1.5 times the cells that left in half a second, so that overload queues at the sender and not
- * along the path. A wide tunnel's window follows its rate instead. It never grants more than there is memory for.
+ * The receiving half of {@link CellSender}: it grants credit. At rest the window is what our line passes in a long link's round
+ * trip, so that a burst does not wait for credit. Beyond that it follows the rate at which cells leave, and the sender returns
+ * what it has not needed. When cells queue, it shrinks to 1.5 times those that left in half a second, so that overload queues at
+ * the sender and not along the path. It never grants more than there is memory for.
  */
 public final class CreditWindow {
     private static final long STANDING_MILLIS = 500;
@@ -22,6 +23,13 @@ public final class CreditWindow {
 
     /** Credit that is held back cannot be in flight, which on a long link would halve a large window's rate. */
     private static final int MAX_CELLS_PER_CREDIT = 64;
+
+    private static final long AT_REST_MILLIS = 160;
+
+    /** The window is so many times what the link holds at the rate of about the last span, so it is ahead of a rising one. */
+    private static final int GROWTH = 3;
+
+    private static final long SPAN_MILLIS = 100;
 
     /** A wide tunnel's window is so many times the cells that left in about the span, so it opens in two round trips. */
     private static final int WIDE_GROWTH = 8;
@@ -41,6 +49,9 @@ public final class CreditWindow {
         /** The most cells that may be held or on their way. */
         int cellsAffordable();
 
+        /** Whether there is so much that some may be kept for a tunnel that is idle. */
+        boolean isAmple();
+
         /** So many cells are now held, or may still come. */
         void onPromised(int cells);
     }
@@ -53,6 +64,11 @@ public final class CreditWindow {
         }
 
         @Override
+        public boolean isAmple() {
+            return true;
+        }
+
+        @Override
         public void onPromised(int cells) {}
     }
 
@@ -62,12 +78,17 @@ public final class CreditWindow {
     private final long hopId;
     private final RateClass rateClass;
 
-    /** Only a wide tunnel has it. */
-    private final @Nullable RateMeter departures;
-
+    private final IntSupplier lineKbit;
+    private final RateMeter departures;
     private final long openingUntil;
     private long returned;
     private int window;
+
+    /** The window is no larger. This is lifted when a cell has left at once, but only slowly after a standing queue. */
+    private int ceiling;
+
+    private boolean hasQueued;
+
     private long received;
     private long departed;
     private long limit;
@@ -76,18 +97,21 @@ public final class CreditWindow {
     private long standingSince;
     private long departedBefore;
 
-    public CreditWindow(Timers timers, Link link, long hopId, RateClass rateClass) {
-        this(timers, link, hopId, rateClass, new Unlimited());
+    public CreditWindow(Timers timers, Link link, long hopId, RateClass rateClass, IntSupplier lineKbit) {
+        this(timers, link, hopId, rateClass, lineKbit, new Unlimited());
     }
 
-    public CreditWindow(Timers timers, Link link, long hopId, RateClass rateClass, Memory memory) {
+    public CreditWindow(
+            Timers timers, Link link, long hopId, RateClass rateClass, IntSupplier lineKbit, Memory memory) {
+        this.lineKbit = lineKbit;
         this.memory = memory;
         this.timers = timers;
         this.link = link;
         this.hopId = hopId;
         this.rateClass = rateClass;
         this.openingUntil = timers.now() + OPENING_MILLIS;
-        this.departures = rateClass == RateClass.WIDE ? new RateMeter(WIDE_SPAN_MILLIS) : null;
+        this.departures = new RateMeter(isWide() ? WIDE_SPAN_MILLIS : SPAN_MILLIS);
+        this.ceiling = isWide() ? rateClass.window : rateClass.burst;
         this.window = rateClass.burst;
         this.limit = window;
         this.highestLimit = window;
@@ -104,21 +128,20 @@ public final class CreditWindow {
 
     public void onDeparted() {
         departed = Math.min(received, departed + 1);
-        if (departures != null) {
-            departures.add(1, timers.now());
+        departures.add(1, timers.now());
+        if (isWide()) {
             window = Math.clamp(
                     (long) (WIDE_GROWTH * departures.recentTotal(timers.now())),
-                    Math.min(leastWideWindow(), maxWindow()),
-                    maxWindow());
+                    Math.min(leastWideWindow(), maxWideWindow()),
+                    maxWideWindow());
         } else if (departed == received) {
-            window = Math.min(maxWindow(), window + 2);
+            ceiling = hasQueued ? Math.min(rateClass.mostCells(), ceiling + 2) : rateClass.mostCells();
         }
         adjust();
     }
 
-    /** The sender of a wide tunnel gives back credit that it has not needed, and with it the memory. */
+    /** The sender gives back credit that it has not needed, and with it the memory. */
     public void onReturned(WireReader in) throws Malformed {
-        if (departures == null) return;
         long cells = Math.clamp(in.u32() - returned, 0, highestLimit - received);
         returned += cells;
         received += cells;
@@ -126,6 +149,11 @@ public final class CreditWindow {
         departedBefore += cells;
         window = rateClass.burst;
         adjust();
+    }
+
+    /** In cells, whatever memory there is for them. */
+    public int size() {
+        return window;
     }
 
     /** Whether the neighbour has used all of its credit. */
@@ -143,17 +171,21 @@ public final class CreditWindow {
     public void adjust() {
         assert departed <= received && received <= highestLimit;
         long queuedMillis = timers.now() - standingSince;
-        if (departures == null && departed < received && queuedMillis >= STANDING_MILLIS) {
-            window = Math.clamp(
-                    (departed - departedBefore) * STANDING_MILLIS / queuedMillis * 3 / 2 + 2, MIN_WINDOW, maxWindow());
+        if (!isWide() && departed < received && queuedMillis >= STANDING_MILLIS) {
+            ceiling = Math.clamp(
+                    (departed - departedBefore) * STANDING_MILLIS / queuedMillis * 3 / 2 + 2,
+                    MIN_WINDOW,
+                    rateClass.mostCells());
+            hasQueued = true;
             startPeriod();
         }
+        if (!isWide()) window = Math.min(ceiling, Math.max(windowAtRest(), windowForRate()));
         // The memory for one cell is kept for grantOne.
         int covered = Math.clamp(memory.cellsAffordable() - 1L, 0, window);
         long due = departed + covered;
         boolean runningOut =
                 due > limit && limit - received < Math.max((covered + 1) / 2, covered - MAX_CELLS_PER_CREDIT);
-        boolean hasExcessCredit = departures == null && limit > received && limit - due > covered;
+        boolean hasExcessCredit = !isWide() && window == ceiling && limit > received && limit - due > covered;
         if ((runningOut && (due - limit >= covered / 8 || departed == received)) || hasExcessCredit) grant(due);
         secureMemory();
     }
@@ -163,8 +195,23 @@ public final class CreditWindow {
         return departed == received ? rateClass.burst : MIN_WINDOW;
     }
 
-    private int maxWindow() {
-        if (departures == null) return rateClass.window;
+    private boolean isWide() {
+        return rateClass == RateClass.WIDE;
+    }
+
+    /** An owner goes by its uplink too, since a downlink is seldom narrower. */
+    private int windowAtRest() {
+        if (!memory.isAmple()) return rateClass.burst;
+        double cells = lineKbit.getAsInt() / RateClass.KBIT_PER_CELL * AT_REST_MILLIS / 1000;
+        return Math.clamp((long) cells, rateClass.burst, rateClass.window);
+    }
+
+    private int windowForRate() {
+        double held = departures.perSecond(timers.now()) * (link.roundTripMillis() + CoDel.TARGET_MILLIS) / 1000;
+        return (int) (GROWTH * held);
+    }
+
+    private int maxWideWindow() {
         return (int) Math.min(rateClass.window, WIDE_CELLS_PER_MILLI * (link.roundTripMillis() + CoDel.TARGET_MILLIS));
     }
 

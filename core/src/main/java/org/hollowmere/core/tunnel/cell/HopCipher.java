@@ -12,6 +12,9 @@ import org.hollowmere.core.wire.Bytes;
  * looking random.
  */
 public final class HopCipher {
+    /** What overtakes a transfer's cell while the longest link resends it several times. */
+    private static final int LEAST_REPLAY_WINDOW = 2_048;
+
     private static final int NUMBER = 4;
     private static final int STEP = Crypto.TAG + NUMBER;
     public static final int OUTWARD_OVERHEAD = Onion.HOPS * STEP;
@@ -38,7 +41,7 @@ public final class HopCipher {
         this.crypto = crypto;
         key = crypto.hmac(buildKey, Bytes.ascii("hop key"), ephemeralSecret);
         firstNumber = Bytes.i32(crypto.hmac(key, Bytes.ascii("first number")), 0) >>> 2;
-        seen = new ReplayWindow(8 * rateClass.window);
+        seen = new ReplayWindow(Math.max(8 * rateClass.window, LEAST_REPLAY_WINDOW));
         nextNumber = firstNumber;
     }
 

@@ -13,26 +13,31 @@ import org.hollowmere.core.wire.WireWriter;
  * clock.
  *
  * @param wide whether its tunnel is of the class {@link RateClass#WIDE}, so that a sender may start fast
+ * @param broadband whether its owner's line carries the longest message in a few seconds, so that a sender need not find that out
  */
-public record Lease(Contact gateway, long id, long expiresAt, boolean wide) {
+public record Lease(Contact gateway, long id, long expiresAt, boolean wide, boolean broadband) {
     public static final int MAX_SIZE = Contact.MAX_SIZE + 8 + 4;
 
     private static final long WIDE_BIT = 1L << 31;
+    private static final long BROADBAND_BIT = 1L << 30;
 
     public Lease(Contact gateway, long id, long expiresAt) {
-        this(gateway, id, expiresAt, false);
+        this(gateway, id, expiresAt, false, false);
     }
 
     public static Lease read(WireReader in) throws Malformed {
         Contact gateway = Contact.read(in);
         long id = in.i64();
         long expiry = in.u32();
-        return new Lease(gateway, id, (expiry & ~WIDE_BIT) * 60_000, (expiry & WIDE_BIT) != 0);
+        return new Lease(
+                gateway, id, expiry % BROADBAND_BIT * 60_000, (expiry & WIDE_BIT) != 0, (expiry & BROADBAND_BIT) != 0);
     }
 
     /** Expiries are whole minutes, so that one does not give away when its tunnel was built. */
     public WireWriter write(WireWriter out) {
-        return gateway.write(out).i64(id).u32((expiresAt / 60_000) | (wide ? WIDE_BIT : 0));
+        return gateway.write(out)
+                .i64(id)
+                .u32((expiresAt / 60_000) | (wide ? WIDE_BIT : 0) | (broadband ? BROADBAND_BIT : 0));
     }
 
     /** Whether it is unexpired even if our clock is as slow as it may be. */

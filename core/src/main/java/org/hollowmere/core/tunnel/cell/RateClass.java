@@ -23,18 +23,26 @@ public enum RateClass {
     public static final double NEIGHBOUR_SHARE = 0.25;
 
     /** A cell's cost to a line, with its link, UDP and IP headers. */
-    private static final double KBIT_PER_CELL = 1230 * 8 / 1000.0;
+    static final double KBIT_PER_CELL = 1230 * 8 / 1000.0;
+
+    /** What the longest link holds at an ordinary relay's rate, and the credit that is on its way back. */
+    private static final int LEAST_FOR_A_TRANSFER = 384;
 
     public final double cellsPerSecond;
     /** Cells that may come at once within the reservation, and that may be sent before the first credit. */
     public final int burst;
-    /** The most cells that a hop ever has to hold. */
+    /** The most credit that a hop gives, unless cells are passing so fast that the link holds more. */
     public final int window;
 
     RateClass(double cellsPerSecond, int burst, int window) {
         this.cellsPerSecond = cellsPerSecond;
         this.burst = burst;
         this.window = window;
+    }
+
+    /** The most credit that a hop ever gives. */
+    public int mostCells() {
+        return Math.max(window, LEAST_FOR_A_TRANSFER);
     }
 
     public double kbit() {

@@ -306,6 +306,10 @@ public final class CircuitManager {
         return new Tunnels.Line(links.knownCapacityKbit() * 1000 / 8.0, links.limitKbit() * (1000 / 8.0));
     }
 
+    int lineKbit() {
+        return links.capacityKbit();
+    }
+
     double idleBytesPerSecond() {
         return links.isIdle() ? links.knownCapacityKbit() * 1000 / 8.0 : 0;
     }

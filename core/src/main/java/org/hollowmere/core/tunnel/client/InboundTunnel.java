@@ -17,6 +17,9 @@ import org.hollowmere.core.wire.WireReader;
 
 /** A tunnel that a destination receives through. */
 final class InboundTunnel extends OwnedTunnel implements Tunnel.Inbound {
+    /** Of the uplink, since nothing measures the downlink, which is seldom narrower. */
+    private static final int BROADBAND_KBIT = 3_000;
+
     private final Lease lease;
     private final CreditWindow window;
 
@@ -28,8 +31,9 @@ final class InboundTunnel extends OwnedTunnel implements Tunnel.Inbound {
                 new Contact(gateway.id(), gateway.endpoint(), answer.zeroRttKey()),
                 answer.leaseId(),
                 expiresAt,
-                circuit.rateClass == RateClass.WIDE);
-        window = new CreditWindow(env.timers(), circuit.link, circuit.id, circuit.rateClass);
+                circuit.rateClass == RateClass.WIDE,
+                pool.lineKbit() >= BROADBAND_KBIT);
+        window = new CreditWindow(env.timers(), circuit.link, circuit.id, circuit.rateClass, pool::lineKbit);
     }
 
     @Override
@@ -50,7 +54,8 @@ final class InboundTunnel extends OwnedTunnel implements Tunnel.Inbound {
         pool.onCell(this);
         int payloadLength = length - HopCipher.INWARD_OVERHEAD;
         var in = new WireReader(buffer, at + HopCipher.INWARD_PAYLOAD_AT, payloadLength);
-        if (Bytes.u16(buffer, at + HopCipher.INWARD_PAYLOAD_AT) == 0) health.onEcho();
+        // A gateway sends no echo while it has a queue, so any first cell will do.
+        if (Bytes.u16(buffer, at + HopCipher.INWARD_PAYLOAD_AT) == 0 || !health.isProven()) health.onEcho();
         else health.onAlive();
         int used = 0;
         while (in.remaining() >= 2) {

@@ -90,6 +90,10 @@ final class TunnelHealth {
         return timers.now() < reportedAt + RECENT_REPORT_MILLIS;
     }
 
+    boolean isProven() {
+        return echoesHeard > 0;
+    }
+
     boolean isStalled() {
         return stalled;
     }

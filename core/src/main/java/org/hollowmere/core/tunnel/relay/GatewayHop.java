@@ -3,6 +3,7 @@ package org.hollowmere.core.tunnel.relay;
 import java.util.Arrays;
 import java.util.Map;
 import org.hollowmere.core.flow.CoDel;
+import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.CellPacker;
@@ -10,6 +11,7 @@ import org.hollowmere.core.tunnel.cell.CellSender;
 import org.hollowmere.core.tunnel.cell.HopCipher;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.cell.Notice;
+import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
@@ -26,6 +28,9 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     private static final long MAX_WAIT_MILLIS = 700;
 
     private static final int SHORT_BURST = 4;
+
+    /** The cells that may wait, for each that has just left. */
+    private static final int WAITING_FOR_EACH_SENT = 3;
 
     /** A stall report expires after this time. The next hop repeats it for every cell while the stall lasts. */
     private static final long STALLED_FOR_MILLIS = 2_000;
@@ -50,12 +55,18 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     private final CellPacker packer;
     private final TokenBucket reservation;
     private final CoDel queue = new CoDel();
+    private final RateMeter departures = new RateMeter(MAX_WAIT_MILLIS / 2);
+
+    /** The cells that may wait. It does not shrink while any do. */
+    private int window;
+
     private boolean standing;
     private boolean withdrawn;
     private long stalledUntil = Long.MIN_VALUE;
 
     GatewayHop(Relay relay, Terms terms, long leaseId) {
-        super(relay, terms, HopMemory.STATE_BYTES, 2 * terms.rateClass().window + terms.rateClass().burst);
+        super(relay, terms, HopMemory.STATE_BYTES, 2 * terms.rateClass().mostCells() + terms.rateClass().burst);
+        window = terms.rateClass().window;
         this.leaseId = leaseId;
         sender = new CellSender(
                 relay.timers(),
@@ -76,6 +87,7 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     @Nullable
     Nack offer(long source, byte[] datagram, int at, int length) {
         watchQueue(source);
+        resize();
         ledger.onArrived();
         boolean reserved = reservation.take();
         boolean taken = reserved || mayBorrow(source);
@@ -104,8 +116,15 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
         onCongested(wait);
     }
 
+    /** A tunnel that is draining fast may hold more, for while a transfer waits for its first credit. */
+    private void resize() {
+        RateClass rateClass = terms.rateClass();
+        long forRate = (long)
+                (WAITING_FOR_EACH_SENT * departures.recentTotal(relay.timers().now()));
+        window = Math.clamp(forRate, packer.cellsWaiting() == 0 ? rateClass.window : window, rateClass.mostCells());
+    }
+
     private boolean mayBorrow(long source) {
-        int window = terms.rateClass().window;
         int free = window + window / 2 - packer.cellsWaiting();
         boolean fits = packer.cellsWaiting() < window || free > freeCellsNeeded(packer.itemsWaiting(source));
         long needed = packer.heapBytes() + HopMemory.CELL_BYTES + headroom();
@@ -145,12 +164,12 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     }
 
     private boolean isFull() {
-        return packer.cellsWaiting() > 2 * terms.rateClass().window
-                || packer.heapBytes() + HopMemory.CELL_BYTES > memory.secured();
+        return packer.cellsWaiting() > 2 * window || packer.heapBytes() + HopMemory.CELL_BYTES > memory.secured();
     }
 
     private void emit(byte[] payload) {
         if (isClosed()) return;
+        departures.add(1, relay.timers().now());
         ledger.onRepacked(countDatagrams(payload), 1);
         int size = payload.length + HopCipher.INWARD_OVERHEAD;
         byte[] frame = relay.scratchFrame();

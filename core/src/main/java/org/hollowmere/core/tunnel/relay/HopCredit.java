@@ -44,6 +44,10 @@ final class HopCredit {
         watch();
     }
 
+    int size() {
+        return window.size();
+    }
+
     void onMemoryFreed() {
         if (closed || !window.isSpent()) return;
         window.adjust();

@@ -45,7 +45,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     private @Nullable Awaiting awaiting;
 
     MiddleHop(Relay relay, Terms terms, Link far, long farId) {
-        super(relay, terms, HopMemory.STATE_BYTES, terms.rateClass().window + 1);
+        super(relay, terms, HopMemory.STATE_BYTES, terms.rateClass().mostCells() + 1);
         this.far = far;
         this.farId = farId;
         Timers timers = relay.timers();
@@ -63,7 +63,12 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
         window = new HopCredit(
                 timers,
                 new CreditWindow(
-                        timers, inbound ? far : terms.near(), inbound ? farId : terms.nearId(), rateClass, memory));
+                        timers,
+                        inbound ? far : terms.near(),
+                        inbound ? farId : terms.nearId(),
+                        rateClass,
+                        relay::lineKbit,
+                        memory));
     }
 
     void extend(byte[] build, BuildReply accepted, Answerer answerer) {

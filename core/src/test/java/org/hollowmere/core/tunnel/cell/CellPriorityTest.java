@@ -23,12 +23,30 @@ class CellPriorityTest {
         assertThat(promptOf(100, 0)).isBetween(4, 6);
     }
 
-    /** Ten cells a second. */
+    @Test
+    void aFewShortCellsPassTheLongOnesOfTheirTunnel() {
+        promptOf(40, 50);
+
+        assertThat(promptOf(100, 50, true))
+                .as("the reserved rate, and one for eight long ones")
+                .isBetween(9, 11);
+    }
+
+    @Test
+    void butNoneWhereAllAreShort() {
+        assertThat(promptOf(100, 50, true)).isBetween(4, 6);
+    }
+
     private int promptOf(int cells, int waiting) {
+        return promptOf(cells, waiting, false);
+    }
+
+    /** Ten cells a second. */
+    private int promptOf(int cells, int waiting, boolean areShort) {
         int prompt = 0;
         for (int i = 0; i < cells; i++) {
             timers.advance(timers.now() + 100);
-            if (priorities.next(waiting) == Priority.EXPEDITED) prompt++;
+            if (priorities.next(waiting, areShort) == Priority.EXPEDITED) prompt++;
         }
         return prompt;
     }

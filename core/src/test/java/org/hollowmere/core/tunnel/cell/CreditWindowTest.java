@@ -21,7 +21,7 @@ class CreditWindowTest {
                 limit = Bytes.i32((byte[]) arguments[0], TunnelFrame.HEADER + Integer.BYTES);
                 return null;
             });
-    private final CreditWindow window = new CreditWindow(timers, link, 1, RateClass.CHAT);
+    private final CreditWindow window = new CreditWindow(timers, link, 1, RateClass.CHAT, () -> 8_000);
     private long received;
     private long departed;
 
@@ -53,7 +53,7 @@ class CreditWindowTest {
 
     @Test
     void aWideTunnelGetsWhatItsLinkHoldsAndLosesWhatItReturns() throws Malformed {
-        var wide = new CreditWindow(timers, link, 1, RateClass.WIDE);
+        var wide = new CreditWindow(timers, link, 1, RateClass.WIDE, () -> 100_000);
         for (int cell = 0; cell < 1_000; cell++) {
             assertThat(wide.admit()).isTrue();
             wide.onDeparted();
@@ -68,6 +68,38 @@ class CreditWindowTest {
         assertThat(wide.isSpent())
                 .as("a sender that returns too much is not left without credit")
                 .isFalse();
+    }
+
+    @Test
+    void anIdleTunnelGetsWhatTheLinePassesInALongRoundTrip() {
+        arrive();
+        depart();
+        assertThat(limit - received).isEqualTo(RateClass.CHAT.window);
+
+        limit = RateClass.CHAT.burst;
+        var narrow = new CreditWindow(timers, link, 2, RateClass.CHAT, () -> 1_000);
+        for (int cell = 1; cell <= 200; cell++) {
+            timers.advance(timers.now() + 1_000);
+            assertThat(narrow.admit()).isTrue();
+            narrow.onDeparted();
+            assertThat(limit - cell).isLessThanOrEqualTo(RateClass.CHAT.burst);
+        }
+    }
+
+    @Test
+    void aSmallTunnelGetsMoreWhileItIsFastAndMayReturnThat() throws Malformed {
+        for (int cell = 0; cell < 500; cell++) {
+            timers.advance(timers.now() + 1);
+            arrive();
+            depart();
+        }
+        assertThat(limit - received).as("cells, of which the link holds 100").isBetween(300L, 400L);
+
+        timers.advance(timers.now() + 2_000);
+        long returned = limit - received;
+        window.onReturned(new WireReader(new WireWriter().u32(returned).toBytes()));
+
+        assertThat(limit - received - returned).isEqualTo(RateClass.CHAT.window);
     }
 
     private void arrive() {

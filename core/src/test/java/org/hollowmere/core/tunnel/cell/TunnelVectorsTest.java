@@ -242,11 +242,12 @@ class TunnelVectorsTest {
 
     private void credit(long hopId) {
         var sent = new ArrayList<byte[]>();
-        InvocationHandler recorder = (_, _, arguments) -> sent.add((byte[]) arguments[0]);
+        InvocationHandler recorder = (_, method, arguments) ->
+                method.getName().equals("roundTripMillis") ? (Object) 100 : sent.add((byte[]) arguments[0]);
         var link = (Link) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Link.class}, recorder);
-        var window = new CreditWindow(vectors.env().timers(), link, hopId, RateClass.CHAT);
+        var window = new CreditWindow(vectors.env().timers(), link, hopId, RateClass.CHAT, () -> 8_000);
         while (sent.isEmpty() && window.admit()) window.onDeparted();
-        vectors.section("The first CREDIT, whose limit is 70 cells.");
+        vectors.section("The first CREDIT, whose limit is 129 cells.");
         vectors.hex("CREDIT", sent.getFirst());
     }
 

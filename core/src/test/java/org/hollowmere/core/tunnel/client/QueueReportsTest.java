@@ -8,6 +8,8 @@ import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.tunnel.cell.Notice;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An owner moves off a queue that a new path would avoid, and stays when the queue is its own or everyone's. */
 class QueueReportsTest {
@@ -32,6 +34,18 @@ class QueueReportsTest {
                 .toList();
         reportQueues(all);
         assertThat(all).noneMatch(OwnedTunnel::isDue);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void queuesInAllOutboundTunnelsAreCongestionUnlessATransferExplainsThem(boolean hasTransfer) {
+        if (hasTransfer)
+            pool.outbound().forEach(tunnel -> tunnel.window(Lane.TRANSFERS).onSent(100_000));
+        pool.load().onOverdue();
+
+        reportQueues(pool.outbound().stream().map(OwnedTunnel.class::cast).toList());
+
+        assertThat(pool.load().isCongested()).isEqualTo(!hasTransfer);
     }
 
     @Test
@@ -81,6 +95,9 @@ class QueueReportsTest {
         network.run(2_000);
         wide.ignored.add(TunnelFrame.NOTICE);
         Tunnel.Outbound tunnel = wide.pool.outbound().getFirst();
+        network.relays.stream()
+                .filter(relay -> tunnel.hasGuard(relay.contact()))
+                .forEach(guard -> guard.router().limitUplink(4_000));
         for (int step = 0; step < 10 && tunnel.queueDelayMillis() == 0; step++, network.run(100)) {
             for (int i = 0; i < 100; i++)
                 tunnel.send(wide.pool.inbound().getFirst().lease(), new byte[900], TraceTag.of(TraceTag.Purpose.PROBE));

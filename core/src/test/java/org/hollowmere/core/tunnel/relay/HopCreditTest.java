@@ -15,8 +15,10 @@ class HopCreditTest {
     private static final RateClass CHAT = RateClass.CHAT;
 
     private final Timers timers = new Timers(0);
-    private final Link link =
-            (Link) Proxy.newProxyInstance(Link.class.getClassLoader(), new Class<?>[] {Link.class}, (_, _, _) -> null);
+    private final Link link = (Link) Proxy.newProxyInstance(
+            Link.class.getClassLoader(),
+            new Class<?>[] {Link.class},
+            (_, method, _) -> method.getName().equals("roundTripMillis") ? 100 : null);
 
     @Test
     void aSenderWhoseCellsAllWaitForTheLineGetsCreditBeforeItWouldEndTheTunnel() {
@@ -49,9 +51,21 @@ class HopCreditTest {
         assertThat(loans.used()).isBetween(loans.capacity() / 2, loans.capacity());
     }
 
+    @Test
+    void idleTunnelsLeaveHalfOfWhatCanBeBorrowed() {
+        var loans = new SharedBuffer(10_000_000);
+        for (int hop = 0; hop < 500; hop++) {
+            HopCredit credit = creditFrom(loans);
+            assertThat(credit.admit()).isTrue();
+            credit.onDeparted();
+        }
+
+        assertThat(loans.used()).isBetween(4_800_000L, 5_200_000L);
+    }
+
     private HopCredit creditFrom(SharedBuffer loans) {
         var memory = new HopMemory(loans.open(), CHAT, true, HopMemory.endpointState(CHAT), CHAT.window);
-        return new HopCredit(timers, new CreditWindow(timers, link, 1, CHAT, memory));
+        return new HopCredit(timers, new CreditWindow(timers, link, 1, CHAT, () -> 8_000, memory));
     }
 
     private static int fill(HopCredit credit) {
