@@ -360,6 +360,11 @@ public final class Links {
         return context.capacity().knownKbit();
     }
 
+    /** The bytes of frames that neighbours have lately acknowledged. */
+    public double ackedPerSecond() {
+        return context.capacity().ackedPerSecond();
+    }
+
     /** What the operator allows, or {@link #NO_LIMIT}. */
     public int limitKbit() {
         return context.capacity().limitKbit();

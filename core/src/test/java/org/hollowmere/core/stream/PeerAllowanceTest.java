@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.hollowmere.core.tunnel.client.Tunnels;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A burst to one peer, from a line that would carry all of it at once. */
 class PeerAllowanceTest {
@@ -91,11 +93,12 @@ class PeerAllowanceTest {
         assertThat(world.sentBy(alice, 0)).as("seven datagrams each").hasSizeLessThan(20 * 7 * 3 / 2);
     }
 
-    /** A packet train has shown 670 kbit/s on a line of 128. */
-    @Test
-    void anEstimateOfOurLineThatIsFiveTimesTooHighFailsNoUpload() {
+    /** Packet trains have shown these rates on a line of 128 kbit/s. */
+    @ParameterizedTest
+    @ValueSource(ints = {670_000, 1_480_000})
+    void anEstimateOfOurLineThatIsFarTooHighFailsNoUpload(int bitsPerSecond) {
         alice.uplinkDatagrams = 12;
-        alice.tunnels().line = new Tunnels.Line(670_000 / 8.0, Double.POSITIVE_INFINITY);
+        alice.tunnels().line = new Tunnels.Line(bitsPerSecond / 8.0, Double.POSITIVE_INFINITY, 0);
 
         for (int i = 0; i < 3; i++)
             alice.app().sendWhenThereIsRoom(alice.app().connect(world.destination().address), 240_000);

@@ -265,7 +265,7 @@ public final class Admission {
             if (isOthersTurn || !fits(unsent, rate, AHEAD_MILLIS)) return scheduler.ownBottleneck();
             // A message that would be alone finds out what an idle line carries.
             double known = transfers.queued() == 0 ? rate : Math.min(rate, scheduler.knownPerSecond(Lane.TRANSFERS));
-            if (fitsBefore(transfers.firstDeadline(deadline), transfers.queued(), messageBytes, known)) return null;
+            if (fitsBefore(transfers.firstDeadline(deadline), transfers.competing(), messageBytes, known)) return null;
             if (unsent == 0 && fitsBefore(deadline, 0, messageBytes, rate)) {
                 nextTransfer = this;
                 nextTransferUntil = placeKeptUntil;

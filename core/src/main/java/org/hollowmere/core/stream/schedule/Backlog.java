@@ -41,6 +41,7 @@ public final class Backlog {
     private final TreeMap<Long, Integer> deadlines = new TreeMap<>();
     private long inTransit;
     private long queued;
+    private long competing;
 
     void add(Address peer, Part part) {
         count(peer, part, 1);
@@ -71,6 +72,11 @@ public final class Backlog {
         return queued;
     }
 
+    /** What is queued, and what the same streams have in flight. Tunnels take seconds of a narrow line at once. */
+    long competing() {
+        return competing;
+    }
+
     int peersQueued() {
         return queuedByPeer.size();
     }
@@ -87,6 +93,7 @@ public final class Backlog {
         costByPeer.merge(peer, sign * part.cost(), Backlog::sumUnlessZero);
         if (part.queued == 0) return;
         queued += (long) sign * part.queued;
+        competing += (long) sign * Math.max(part.queued, part.inTransit);
         queuedByPeer.merge(peer, sign * part.queued, Backlog::sumUnlessZero);
         deadlines.merge(part.deadline, sign, Backlog::sumUnlessZero);
     }

@@ -17,6 +17,7 @@ import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.client.Lane;
 import org.hollowmere.core.tunnel.client.Tunnel;
+import org.hollowmere.core.tunnel.client.Tunnels;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,7 @@ public final class SendScheduler {
     /** What messages get of a line of 128 kbit/s. */
     private static final double UNKNOWN_LINE_PER_SECOND = 8_000;
 
-    /** Until a backlog has tested the estimate of a line. Packet trains have measured five times what a narrow one carries. */
+    /** For the part of an estimate that is not in use. Packet trains have measured eleven times what a narrow one carries. */
     private static final int UNTESTED_MARGIN = 8;
 
     /** What lookups, publications and keepalives take of a line, however narrow it is. */
@@ -208,17 +209,19 @@ public final class SendScheduler {
     }
 
     /**
-     * The rate by which a queue may grow: what the line is known to carry, or what the lane has just sent if that is less. A
-     * wide tunnel takes seconds of a narrow line at once, so the lane's own rate can be far too high.
+     * The rate by which a queue may grow: what the line is known to carry, or what the lane has just sent if that is less. Tunnels
+     * take seconds of a narrow line at once, so the lane's own rate can be far too high, and cannot confirm an estimate.
      */
     double knownPerSecond(Lane lane) {
-        double ofLine =
-                Math.max(PAYLOAD_SHARE * env.tunnels().line().known() - UPKEEP_PER_SECOND, UNKNOWN_LINE_PER_SECOND);
-        double measured = measuredPerSecond(lane);
-        if (Double.isInfinite(measured)
-                && env.tunnels().line().known() < env.tunnels().line().limit())
-            ofLine = Math.max(ofLine / UNTESTED_MARGIN, UNKNOWN_LINE_PER_SECOND);
-        return Math.min(Math.min(ofLine, measured), mostPerSecond());
+        Tunnels.Line line = env.tunnels().line();
+        double ofLine = forMessages(line.known());
+        if (line.known() < line.limit())
+            ofLine = Math.min(ofLine, Math.max(ofLine / UNTESTED_MARGIN, forMessages(line.inUse())));
+        return Math.min(Math.min(ofLine, measuredPerSecond(lane)), mostPerSecond());
+    }
+
+    private static double forMessages(double linePerSecond) {
+        return Math.max(PAYLOAD_SHARE * linePerSecond - UPKEEP_PER_SECOND, UNKNOWN_LINE_PER_SECOND);
     }
 
     int firstBytesToPeer() {

@@ -303,7 +303,8 @@ public final class CircuitManager {
     }
 
     Tunnels.Line line() {
-        return new Tunnels.Line(links.knownCapacityKbit() * 1000 / 8.0, links.limitKbit() * (1000 / 8.0));
+        return new Tunnels.Line(
+                links.knownCapacityKbit() * 1000 / 8.0, links.limitKbit() * (1000 / 8.0), links.ackedPerSecond());
     }
 
     int lineKbit() {

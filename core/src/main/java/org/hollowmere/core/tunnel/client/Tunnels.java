@@ -58,11 +58,12 @@ public interface Tunnels {
      *
      * @param known what it has been stated, measured or seen to carry. An idle line may carry far more
      * @param limit what its operator allows
+     * @param inUse what neighbours have acknowledged in the last seconds, which it therefore carries at least
      */
-    record Line(double known, double limit) {}
+    record Line(double known, double limit, double inUse) {}
 
     default Line line() {
-        return new Line(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+        return new Line(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY, 0);
     }
 
     /** What may be on its way to a peer whose path has not been measured. A line of 128 kbit/s needs half of a message's time for it. */
