@@ -345,6 +345,11 @@ public final class Links {
         return context.capacity().kbit();
     }
 
+    /** The capacity for which a tunnel gets credit before it needs any. That costs a packet, so a router that is behind gives none. */
+    public int capacityAtRestKbit() {
+        return load().isBehind() ? 0 : capacityKbit();
+    }
+
     /** The capacity by which a relay may accept tunnels. */
     public int reservableKbit() {
         return context.capacity().reservableKbit();

@@ -307,6 +307,10 @@ public final class CircuitManager {
                 links.knownCapacityKbit() * 1000 / 8.0, links.limitKbit() * (1000 / 8.0), links.ackedPerSecond());
     }
 
+    int capacityAtRestKbit() {
+        return links.capacityAtRestKbit();
+    }
+
     int lineKbit() {
         return links.capacityKbit();
     }

@@ -33,7 +33,7 @@ final class InboundTunnel extends OwnedTunnel implements Tunnel.Inbound {
                 expiresAt,
                 circuit.rateClass == RateClass.WIDE,
                 pool.lineKbit() >= BROADBAND_KBIT);
-        window = new CreditWindow(env.timers(), circuit.link, circuit.id, circuit.rateClass, pool::lineKbit);
+        window = new CreditWindow(env.timers(), circuit.link, circuit.id, circuit.rateClass, pool::capacityAtRestKbit);
     }
 
     @Override

@@ -67,7 +67,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
                         inbound ? far : terms.near(),
                         inbound ? farId : terms.nearId(),
                         rateClass,
-                        relay::lineKbit,
+                        relay::capacityAtRestKbit,
                         memory));
     }
 
