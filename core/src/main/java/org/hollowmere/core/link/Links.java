@@ -347,7 +347,7 @@ public final class Links {
 
     /** The capacity for which a tunnel gets credit before it needs any. That costs a packet, so a router that is behind gives none. */
     public int capacityAtRestKbit() {
-        return load().isBehind() ? 0 : capacityKbit();
+        return load().isBehind() ? 0 : knownCapacityKbit();
     }
 
     /** The capacity by which a relay may accept tunnels. */

@@ -311,8 +311,9 @@ public final class CircuitManager {
         return links.capacityAtRestKbit();
     }
 
+    /** An assumed rate would invite a first flight to the narrowest line, for as long as its first leases last. */
     int lineKbit() {
-        return links.capacityKbit();
+        return links.knownCapacityKbit();
     }
 
     double idleBytesPerSecond() {
