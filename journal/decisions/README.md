@@ -68,6 +68,7 @@ Written by `scripts/journal-index`.
 - [Paying for dials to strangers](link-postage.md)
 - [How a link repairs losses, backs off and gives up](link-repair-and-congestion.md)
 - [Lists of relays took half of the CPU in an outage](lists-in-an-outage.md)
+- [A long message in one flight](long-messages.md)
 - [Mail as facts](mail-as-facts.md)
 - [Mailboxes under real power loss](mailbox-power-loss.md)
 - [Mailboxes on the store](mailboxes-on-the-store.md)

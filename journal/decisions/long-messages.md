@@ -105,12 +105,45 @@ The command was `lab transfers scenarios/transfers/internet.json --routers 60`, 
 
 No message failed in `everyday` or `outage`.
 
-## What is left, before this can be merged
+## Before it was merged
 
-1. **Show that `outage` is no slower.** Its p99 was worse on three seeds of four, by less than seeds differ. There are two suspects. Both networks have under nine floodfills, so their first lookups [now wait for three](../bugs/first-message-meets-the-old-run.md): run with 150 routers or more. And a new tunnel's credit at rest puts more cells into a relay that narrows: try `windowAtRest` at the burst.
-2. **Seed 10176** of `--loads` passes before and fails after. Uploads on an unstated line of 128 kbit/s are accepted, and time out. It was not traced. Such a router may assume 8 Mbit/s, and its tunnels now take 128 cells at once, which would make the lane seem fast.
-3. Run the lab's tests, the `*IT`s, `-Pstrict`, `web/build` and `web/check parity` on the merged tree. Then `surge`, `siege`, `attachments`, all of `--loads`, `share` and `get`, and 1 MiB by SOCKS.
-4. A receiver with a fast uplink and a downlink of 2 Mbit/s got 1 MiB in 8.4 s from the prototype, and in 7.7 before. Copies have gone newest first since, which was not timed.
+All simulated. *Before* is b46096454.
+
+**`outage` is no slower.** Four seeds had suggested that it was, but two runs of one seed differ by a quarter. These have 150 routers, so that lookups ask no third floodfill, and a warm-up of 60 s.
+`outage` ran for 110 s, with the kill at 20, the return at 50 and the narrowing at 80. `everyday` ran for 100. No message failed. They ran before the second and third cures below.
+
+| geometric means, ms | before | after | ratio, with its standard error | seeds that were worse |
+| --- | --- | --- | --- | --- |
+| `outage`, seeds 31 to 42: p50 | 709 | 707 | 1.00 ± 0.004 | 6 of 12 |
+| p99 | 3,039 | 2,906 | 0.96 ± 0.07 | 5, and the worst by 41% |
+| `everyday`, seeds 31 to 38: p50 | 644 | 644 | 1.00 ± 0.008 | 5 of 8 |
+| p99 | 1,337 | 1,326 | 0.99 ± 0.005 | 2 |
+
+Three regressions were real. Each was found by running one failing plan on many seeds, old beside new.
+
+1. **Uploads on an unstated line of 128 kbit/s** timed out, as in seed 10176 of `--loads`. A train had shown eleven times the line's rate. Admission counted what tunnels had taken as gone, and 1.5 s of that as a test of the estimate.
+   It now counts what has yet to arrive, and believes over an eighth of an estimate only as far as neighbours have just acknowledged that rate. A first cure measured each destination's arrivals. It did as well on 14 seeds, but needed a rule more.
+   **Wrong guess:** that the message had left in one flight, and so seemed alone. Only a third of it had.
+2. **Downloads to such a line** timed out too. Its first leases claimed broadband by the 8 Mbit/s that are assumed, and kept that claim after the line was measured. The claim and the credit at rest now go by the rate that is known.
+   The price is that a router with no `--up-kbit` gets no first flight through tunnels that it built before it had measured its line.
+3. **Credit at rest costs a packet** at each hop of each new tunnel, which is felt when rebuilds have filled the cores. A router that is behind now gives none.
+
+| | before | as it was | cured |
+| --- | --- | --- | --- |
+| 1: seeds of `regressions/10176` in which an accepted message fails | 0 of 24 | 3 of 24 | 0 of 24 |
+| 2: the same for `regressions/unmeasured-downlinks`, seeds 1 to 8 | 0 | 2 | 0 |
+| its p99 on seeds 1, 2 and 7, s | 38; 35; 31 | 43; 42; 37 | 30; 31; 29 |
+| 3: builds refused in `OutageShortOfCpuTest`'s plan, seeds 1 to 8 | 5.7% | 7.8% | 6.4% |
+| on its own seed, where under 20% are due | 10% | 24% | 18% |
+
+The third gain is mostly that one seed's, and within the noise of the others.
+
+**`OverloadedRestartTest` missed 2 of its 60 draws** before the second and third cures, at 51 and 62 s. In both the sender's few lookups or session inits were lost for over 20 s among full relays, and neither end had a transfer under way then.
+No cause was found in this change. Forty other draws had a mean of 25.5 s before and 26.0 after, and both a slowest of 35. That test [has missed a draw](../bugs/restart-among-overloaded-relays.md#the-fifth-attempt) after other changes too, so its margin is thin.
+
+## What is left
+
+A receiver with a fast uplink and a downlink of 2 Mbit/s got 1 MiB in 8.4 s from the prototype, and in 7.7 before. Copies have gone newest first since, which was not timed.
 
 For 200 MB, traces show three losses. The sender stands idle for about a second at 3 MiB, until it has a loan: 3fd9f7bd's growth of 14 in `WindowTuner` is the cure to try. A wide gateway's reports of 0.1 to 0.3 s stop it for a second at a time.
 And the slowest runs were not traced; a relay that lies on the path twice is the likely cause.
