@@ -33,7 +33,7 @@ public final class PassedChecks {
         this.hashes = hashes;
     }
 
-    /** @param valid whole router infos, and routers' keys */
+    /** Remembers these whole router infos and routers' keys as valid. */
     public static PassedChecks of(List<byte[]> valid, Seed identity, Crypto crypto) {
         byte[] key = Arrays.copyOf(crypto.hmac(identity.reveal(), LABEL), Crypto.SHORT_HASH_KEY);
         long[] hashes = new long[Math.min(valid.size(), MAX_HASHES)];
