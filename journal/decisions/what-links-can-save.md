@@ -151,6 +151,24 @@ Most of the 260,000 unreachable builds were those of the routers that were cut o
 `starved/large-run --routers 400 --duration 130 --set floodfill_share=0.4 --set events.0.at_s=45 --seed 9302` failed 42 messages, and 440 at `3b1600ef`. Its worst ten seconds had a p99 of 29 s, and its slowest restart took 27 s.
 With `--set network.nice=0` none failed, and those figures were 2.4 and 8.5 s. Seed 9301 failed none with `nice`. That `nice` decides it is shown by this one seed, and the reason is by reading. Resting whenever the cores have no idle time might cure it, but would also slow a lone relay beside a compiler, to no purpose.
 
+## A hot address whose thread is starved
+
+In the second run of 40,000, which was real, three of five hot addresses fell behind while the network was calm. Each was on a machine whose host withheld a third to a half of its time at some point. One, which needed over half of a core, got 11 to 40%.
+Their machines dropped almost no packets, and such a router rests for about 10 ms at most, so rests are not the cause. Before any fault, they and a fourth that recovered lost 138 inbound tunnels and one outbound, in bursts, with hops on unrelated machines. The history does not say why.
+
+A working copy made a simulated hot router's thread 18 times slower throughout, and 60 times from 25 to 55 s. Without that second step it is 66 to 90% busy, and fails nothing. The run is
+`tenfold --routers 100 --duration 130 --seed 9601`, with a core for each router, a warm-up of 70 s, no events, and 400 messages a minute from each router to one address.
+
+| one seed | failed, of 64,000 | median wait at 90 to 100 s; at the end |
+| --- | --- | --- |
+| as it is: the owner closed 22 inbound tunnels for their queues, and gateways ended 5 | 2,800 | 6.5 s; 5.3 s |
+| gateways refuse within the reservation once they hold a window | 2,961 | 4.7 s; 2.9 s |
+| the owner closes no tunnel for its queue | 2,890 | 5.2 s; 1.5 s |
+| both | 3,138 | **1.0 s; 1.0 s** |
+
+**So ending those tunnels makes the trouble last, but the failures come of the starvation itself.** Both rules take a queue for a bad relay, when the slow party is the owner. Neither switch can ship as it is, since those rules bound what a really slow relay can do.
+The next thing to try is that an owner whose own thread is behind keeps its inbound tunnels, as it does when its own line is full.
+
 ## What stands in the way of Tor's CPU
 
 **Real**, 100 routers on five cores, three seeds: a message costs 13.0 to 13.3 ms at `0d4a7476`, 16.4 to 17.0 at `4498513b`, and 6.1 to 6.3 with Tor.
