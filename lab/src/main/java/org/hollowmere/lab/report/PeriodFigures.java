@@ -24,11 +24,13 @@ final class PeriodFigures {
     private final Timeline timeline;
     private final Machines machines;
     private final Period period;
+    private final String which;
     private final List<Offer> offers;
     private final Distribution waits;
     private final long slowFrom;
 
-    PeriodFigures(Timeline timeline, Machines machines, Period period, List<Offer> all) {
+    PeriodFigures(Timeline timeline, Machines machines, Period period, String which, List<Offer> all) {
+        this.which = which;
         this.timeline = timeline;
         this.machines = machines;
         this.period = period;
@@ -51,7 +53,7 @@ final class PeriodFigures {
     }
 
     void write(ObjectNode out) {
-        out.put("name", period.name())
+        out.put("name", which + ", " + period.name())
                 .put("from_s", period.from() / 1000.0)
                 .put("until_s", period.until() / 1000.0)
                 .put("messages", offers.size())

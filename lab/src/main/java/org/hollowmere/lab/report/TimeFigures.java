@@ -49,13 +49,22 @@ final class TimeFigures {
     void write(ObjectNode report) {
         if (!measured) return;
         ObjectNode time = report.putObject("time");
-        List<PeriodFigures> periods = Period.of(scenario, machines.faults()).stream()
-                .map(period -> new PeriodFigures(checker.timeline(), machines, period, offers))
-                .toList();
-        if (machines.count() > 0) {
-            new PhaseFigures(checker, machines, time.putArray("phases")).write(scenario, periods);
-        }
+        // Every machine sends to the hot addresses, so trouble at one of those would hide all differences between
+        // machines.
+        List<PeriodFigures> ordinary = periods(
+                "to addresses that are not hot",
+                offers.stream().filter(offer -> !machines.isHot(offer.target())).toList());
+        if (machines.count() > 0)
+            new PhaseFigures(checker, machines, time.putArray("phases")).write(scenario, ordinary);
         ArrayNode written = time.putArray("periods");
-        for (PeriodFigures period : periods) if (!period.offers().isEmpty()) period.write(written.addObject());
+        for (List<PeriodFigures> periods : List.of(periods("to all addresses", offers), ordinary)) {
+            for (PeriodFigures period : periods) if (!period.offers().isEmpty()) period.write(written.addObject());
+        }
+    }
+
+    private List<PeriodFigures> periods(String which, List<Offer> messages) {
+        return Period.of(scenario, machines.faults()).stream()
+                .map(period -> new PeriodFigures(checker.timeline(), machines, period, which, messages))
+                .toList();
     }
 }
