@@ -32,3 +32,4 @@ Written by `scripts/journal-index`.
 - [A small network on real processes](small-network-on-real-processes.md)
 - [The store against its targets](the-store-against-its-targets.md)
 - [Copies, repair, renewals and liveness: what each costs and buys](trade-offs.md)
+- [Where the time goes at full size](where-the-time-goes.md)
