@@ -129,7 +129,7 @@ Of that slowest 1%, 38% were first contacts, which are 13% of all. Half fell bet
 ## What stands in the way
 
 1. **A busy address that falls behind stays behind.** It accounts for 99.99% of the failures. Its one thread needs 0.6 of a core for 2,000 messages a second, and its senders answer a discard with more load. They must slow down, or be refused, before its gateways overflow.
-   The work can also be spread over [slots](../../docs/protocol/slots.md), which `bench` does not run. Withheld time came first in most cases, but 9011 failed with less of that than 9003 outlasted, so it is not the whole cause.
+   The work can also be spread over [slots](../../docs/protocol/slots.md), which `bench` does not run. Withheld time came first in most cases, but 9011 failed with less of that than 9003 outlasted, so it is not the whole cause. [In simulation](../decisions/what-links-can-save.md#a-hot-address-whose-thread-is-starved), ending its tunnels is what makes the trouble last.
 2. **A quarter of a typical wait is spent on shared cores.** On the freest routes the p99 is 1.2 times the floor. Twenty routers to a core, on hosts that withhold time, are this test's doing.
 3. **CPU is 41 times the limit:** six times the packets, at 220 µs each. Over the whole traffic, links' acknowledgements were 32 of a router's 101 packets a second, messages and receipts 19, keepalives 10 and publications 8.
    A router's thread got a core 64 times a second, for little more than one packet sent each time, so its caches are probably cold. The run's figures include the hot addresses' retries.
