@@ -12,3 +12,13 @@ Checking the table, merging lists of relays and answering every other floodfill'
 - Of the 63 that were reached at all, 61 had restarted during a partition, or under 12 s before it. Most were ready after 37 to 54 s. They ran under `nice`, behind 80 floodfills.
 - **Six were ready within 20 s, and still not reached** for 45 to 106 s. That was not traced. The slowest had one lease for 85 s, although two more of its inbound tunnels were in service, and its prober found that lease each time.
 - The benchmark probes a restarted router from another on the same machine, so both ends were starved.
+
+## In the run of 40,000
+
+[That run](../measurements/forty-thousand-again.md) reported 28 misses of 14,578, with a median of 7.1 s and a p99 of 32.
+
+- **Four are real,** and took 46 to 55 s. Three were on one machine. They were ready after 18, 25, 45 and 50 s.
+- **24 were never probed.** They belong to six routers, and were ready after 4 to 31 s. `Driver.resume` chooses each router's prober when the machine returns, and ignores the plan's later faults.
+  Churn had killed the prober of each of the three pairs. So nothing is known of whether they could be reached.
+
+The benchmark has not been changed. Its probes should come from a survivor that stays up, as the simulator's do.
