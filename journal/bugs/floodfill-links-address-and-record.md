@@ -81,7 +81,7 @@ The simulator found these at 3ecd4871. Each was traced at b4609645, with every d
 **The first two have one cause.** `AddressTraces` knew who had the address, but only in memory. A start rebuilt it from the saved holders, which left out guards, cards and stand-ins, and anyone since the last save, up to two minutes earlier.
 
 **The cure** is to save the traces themselves (`SavedTraces`), and to have the driver save whenever they change in a way that matters. Both directions do: a relay that the disk lacks may be given a record, and one that it names in vain is dialled to forget while it holds one.
-What is left of those two is a crash within the 250 ms and the write that follow a dial, a crash before the router has joined, and an old disk.
+What is left of those two is a crash within the 250 ms and the write that follow a dial, a crash before the router has joined, and an old disk. The search found that last one in `--explore --unlisted --seed 950107` at 363b3795: the restored disk lacked a holder that had been dialled 0.6 s before the crash.
 
 | option | why not |
 | --- | --- |

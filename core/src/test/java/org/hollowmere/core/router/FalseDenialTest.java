@@ -2,6 +2,7 @@ package org.hollowmere.core.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -121,6 +122,34 @@ final class FalseDenialTest {
         network.uplinkDelays.keySet().retainAll(Set.of(owner.endpoint));
         for (int ask = 0; ask < 5; ask++, network.run(5_000)) lookUp(reader, address, answers);
         assertThat(answers).isNotEmpty().doesNotContain(Reason.NOT_FOUND);
+    }
+
+    @Test
+    void norWhenItsRenewalsHaveBeenLostForUnderAMinute() {
+        assertNotDeniedAfterLostRenewalsAt(Duration.ofHours(12));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/unrenewed-address-is-not-found.md", withExceptions = AssertionError.class)
+    void norIfThatMinuteSpansMidnight() {
+        assertNotDeniedAfterLostRenewalsAt(Duration.ofHours(24));
+    }
+
+    private void assertNotDeniedAfterLostRenewalsAt(Duration timeOfDay) {
+        long at =
+                VirtualNetwork.EPOCH - VirtualNetwork.EPOCH % Duration.ofDays(1).toMillis() + timeOfDay.toMillis();
+        network.suspend(at - 180_000 - network.wallClock());
+        network.floodfills.forEach(Machine::restart);
+        network.relays.forEach(Machine::restart);
+        Machine owner = network.relays.getFirst();
+        owner.host(keys);
+        App reader = network.relays.getLast().hostUnpublished();
+        network.run(at - 31_000 - network.wallClock());
+        network.cutOff.add(owner.endpoint);
+        network.run(36_000);
+        lookUp(reader, address, answers);
+        network.run(15_000);
+        assertThat(answers).containsExactly(Reason.TIMEOUT);
     }
 
     private void assertNotDeniedAcrossACut(int ofEachKindWithOwner, long millis) {
