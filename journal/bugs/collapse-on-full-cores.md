@@ -74,3 +74,6 @@ Packets were then 3,490 to 4,197 a second. Only `RebuildStormTest`'s own seed wa
 **Still not done.** Neither 446 nor 40,000 real routers were run again. Each layer still has its own budget for retries. And a starved router still reads stale packets: in the simulator the busiest fell over a minute behind.
 
 **Since then,** routers [do less as soon as their cores are full](../decisions/doing-less-on-full-cores.md). They also [rest between turns](../decisions/resting-on-full-cores.md). That entry has the latest runs of 1,000 real routers, and what is left.
+
+**At `2f4e8818`, [40,000 real routers](../measurements/forty-thousand-again.md) did not collapse.** Without the six addresses that [fell behind](hot-addresses-fall-behind.md), 110 of 3.3 million messages failed after the loss, and the worst ten seconds had a p99 of 8.2 s.
+Half of the machines were calm again 90 s after the first loss, and the last after 170. The aim is no failure, 5 s and a minute, so this stays open.
