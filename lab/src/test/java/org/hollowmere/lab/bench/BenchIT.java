@@ -62,7 +62,11 @@ class BenchIT {
         assertThat(verdict).as(Files.readString(directory.resolve("output"))).isZero();
         JsonNode report =
                 new ObjectMapper().readTree(directory.resolve("all/report.json").toFile());
-        assertThat(report.get("checked")).hasSize(6).allMatch(cases -> cases.asLong() > 0);
+        // A run need not call any address offline.
+        assertThat(report.get("checked").properties())
+                .hasSize(7)
+                .allMatch(
+                        check -> check.getValue().asLong() > 0 || check.getKey().equals("absence"));
         assertThat(report.at("/restart_s/count").asInt()).isGreaterThanOrEqualTo(6);
         assertThat(report.at("/cost/wire_bytes_per_confirmed_byte").asDouble()).isGreaterThan(1);
         assertThat(report.at("/cost/pss_mb_median").asDouble()).isPositive();
