@@ -1,0 +1,39 @@
+# A busy address that falls behind is kept behind by its senders' retries
+
+    Findings: new
+    Status: open
+    Test: OverloadedAddressTest
+    Found by: a model running 40,000 real routers, at 2f4e8818, and one simulating a crowd of first contacts, at b4609645
+
+**How it showed.** In [the second run of 40,000](../measurements/forty-thousand-again.md), each of five hot addresses was offered 2,000 messages and 200 first contacts a second. Three fell behind after about 20 s, before any fault.
+1.05 million messages failed in that run, explicitly. Many had been accepted and then timed out, which breaks promise 5. Of 1.7 million calm messages to other addresses, none failed.
+
+## What the real run shows
+
+- **It begins with a shortage of CPU.** A hot router needs 50 to 65% of a core. The hosts of those three machines withheld 34 to 53% of their time, and one router got 28% of a core, later 11%. The address whose host withheld under 7% failed 45 messages.
+  An address with only 430 messages a second failed in the same way when its host began to withhold half, and recovered when that ended.
+- **It outlasts its cause.** One host withheld at most 13% from 90 to 160 s, and its address stayed behind.
+- **The losses are at the gateways.** From 40 to 100 s relays discarded 17,900 datagrams a second over their reservations, and 99.8% of those were for hot addresses. Retries had multiplied the load by four or five. The three routers' own machines dropped next to no packets.
+- **The address loses its inbound tunnels.** Before any death, four hot addresses lost 138 inbound tunnels and one outbound, in bursts. Short of CPU, they rebuilt three to five in 10 s. One's lease set fell from sixteen leases to a handful, and lookups of it rose fifteenfold.
+
+## What the simulator shows
+
+- **The test's plan, at 425 first contacts a second,** has no fault. The address confirmed them all at first. Twenty seconds later it confirmed 265 a second, with its thread full, and the p99 was 27 s. Fourteen tunnels were lost with no hop dead.
+- **At 1,000 a second,** with the death of a tenth, queues stood at the gateways for up to 7 s, and accepted messages waited 10 to 14 s at the median. Of 58,025, 5,861 were refused and 12 timed out. On a faster core, 1,200 a second had no failure. [The commands](../measurements/the-target.md#the-limits).
+- **With 550 messages a second, and a thread that was 30 or 50 times slower for 30 s,** every lost tunnel was ended by its gateway, in `GatewayHop.enqueue`. That address recovered when its speed returned.
+
+## The cause, as far as it is known
+
+1. A gateway must accept all that is within its reservation. When the owner drains less, the gateway calls the tunnel broken. So a slow owner loses the tunnels that it needs. The real run did not record why tunnels were lost, so there this is inferred.
+2. Senders then time out, or are told "busy", and send again. The full thread must read those copies too.
+3. Only a lower [share](../../docs/protocol/garlic.md#setting-the-share) would keep new streams away. But queues at gateways count as overload only from 2,000 session inits a second, since anyone can fill those queues with noise. A thread that is full at fewer bars nobody. That is by reading.
+
+**Not shown:** a simulated address that stays behind once it has CPU again. Nor whether this is a regression: the first run of 40,000 had no such failure while calm. The simulated collapse is older than [the backoff from dead leases](../decisions/backing-off-from-dead-leases.md), which the real run had.
+
+## Tried, and to try
+
+Counting the gateways' queues from 100 session inits a second was tried on the run of 1,000 a second. None timed out, 4,449 were refused, and packets fell by a third. But accepted messages still waited 9 to 17 s at the median, and proofs of work filled the only core of nearly every sender.
+It would also let noise bar honest senders. It was not kept.
+
+- Let the owner tell its gateways that it is the bottleneck, so that they say "busy" and keep the tunnel. By itself a gateway cannot tell a slow owner from a slow relay, which promise 5 needs it to report.
+- Lower the share while the router's own thread is behind. That lag belongs to all of a router's addresses, so the share would show that two of them share a router. Counting only the time that this address's cells take would not.
