@@ -14,6 +14,7 @@ Written by `scripts/journal-index`.
 - [A floodfill's records linked an unlisted router's IP address to its destination](floodfill-links-address-and-record.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
+- [A busy address that falls behind is kept behind by its senders' retries](hot-addresses-fall-behind.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
 - [Long connections crawl for minutes after a lasting overload](long-connections-crawl-in-overload.md)
@@ -219,6 +220,7 @@ Written by `scripts/journal-index`.
 - [Datagrams did not arrive in order](datagram-order.md)
 - [Datagrams did not reach a restarted destination for 52 s](datagrams-miss-a-restarted-peer.md)
 - [A renewal under a date far ahead hid stored mail from its source](date-ahead-forgets-retention.md)
+- [A busy address that died cost the network four times its packets](dead-address-multiplies-its-traffic.md)
 - [A bridge that passed nothing on kept a router from a good one](dead-bridge-outruns-the-good-one.md)
 - [Dead cards were blamed on a firewall](dead-cards-are-blamed-on-a-firewall.md)
 - [Cards of dead relays can leave a source only the lowest two as guards](dead-cards-leave-two-guards.md)

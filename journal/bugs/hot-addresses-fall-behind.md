@@ -33,7 +33,7 @@
 
 ## Tried, and to try
 
-Counting the gateways' queues from 100 session inits a second was tried on the run of 1,000 a second. None timed out, 4,449 were refused, and packets fell by a third. But accepted messages still waited 9 to 17 s at the median, and proofs of work filled the only core of nearly every sender.
+Counting the gateways' queues from 100 session inits a second was tried on the run of 1,000 a second, with slightly later code. None timed out, 4,449 were refused, and packets fell by a third. But accepted messages still waited 9 to 17 s at the median, and proofs of work filled the only core of nearly every sender.
 It would also let noise bar honest senders. It was not kept.
 
 - Let the owner tell its gateways that it is the bottleneck, so that they say "busy" and keep the tunnel. By itself a gateway cannot tell a slow owner from a slow relay, which promise 5 needs it to report.

@@ -14,6 +14,7 @@ Written by `scripts/journal-index`.
 - [Matching an answer to its question](answers-through-drops.md)
 - [Finding a destination from a hash](apps-aliases.md)
 - [Byte streams: credit, and when to say "connected"](apps-byte-streams.md)
+- [Backing off from dead leases](backing-off-from-dead-leases.md)
 - [What a bridge tells its operator](bridge-status.md)
 - [Bridges: link packets in WebSockets, behind an ordinary site](bridges.md)
 - [A busy relay: fewer passes of the cipher, and runs for the kernel](busy-relay.md)

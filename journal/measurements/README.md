@@ -31,5 +31,6 @@ Written by `scripts/journal-index`.
 - [What the fault search has found](sim-fault-search.md)
 - [A small network on real processes](small-network-on-real-processes.md)
 - [The store against its targets](the-store-against-its-targets.md)
+- [The target and the limits, simulated](the-target.md)
 - [Copies, repair, renewals and liveness: what each costs and buys](trade-offs.md)
 - [Where the time goes at full size](where-the-time-goes.md)
