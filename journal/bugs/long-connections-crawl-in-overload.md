@@ -10,3 +10,5 @@ That script offers over twice what its relays of 4 Mbit/s carry. At 55cc50383, 2
 **Cause.** Connections to one peer share the rate equally until 32 of them get under 1 kB/s. Long ones pile up to about that number, and then all finish late together.
 
 **To try.** Serve the oldest few at full rate, and give the others just enough not to be reset. A limit of eight was tried, and would reset a browser's connections on a narrow line.
+
+That order alone would not end the last one sooner, since the same bytes pass at the same rate. To end all in time, some that have begun must be reset. It was not built.

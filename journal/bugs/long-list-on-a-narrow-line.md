@@ -15,5 +15,13 @@ Nothing that was accepted for a live address fails, so the five promises hold. T
 
 **To try.** Look an address up once before its message is accepted, and let denials wait while others do. Within the 30 s that a new stream waits, that could try 510.
 
-**It has probably widened to unstated lines of 500 kbit/s,** since [an untested estimate counts an eighth](../decisions/one-admission.md#bursts-to-and-from-128-kbits) for conversations too. At 55cc50383, 4 of the new seeds 30,001 to 30,120 failed, all in this way, and none failed an accepted message.
-Seed 30115 is on such a line, and passes if `SendScheduler.knownPerSecond` applies that margin only to transfers. But the margin is what should keep a hundred new streams from timing out on an overestimated line. Streams that only wait for a lookup could be left out of it.
+**It has widened to unstated lines of 500 kbit/s,** since [an untested estimate counts an eighth](../decisions/one-admission.md#bursts-to-and-from-128-kbits) for conversations too. These are seeds 30115 to 30124 of the plan that `--loads --seed 30115` draws:
+
+| | runs in which no live address is accepted |
+| --- | --- |
+| b46096454 | 2 of 10 |
+| an estimate also counts as far as [neighbours acknowledge it](../decisions/long-messages.md#before-it-was-merged), as now | 4 |
+| no margin for conversations (not kept) | 0, but in one of them 14 messages failed, so some were not the list's |
+
+The margin decides the first batch, which is 96 streams. Acknowledgements confirm the line within 3 s, but by then the batch's own lookups have made queues, and the stricter rule for those applies.
+Without the margin, hundreds of new streams to live addresses would be accepted on an overestimated line, and time out. A refusal is the lesser harm, so it stays until addresses are looked up before their messages are accepted.
