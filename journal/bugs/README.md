@@ -40,7 +40,7 @@ Written by `scripts/journal-index`.
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A source whose cards may all be far ends has no safe way](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
-- [An address whose renewals are lost in an overload is called offline, and sooner at midnight](unrenewed-address-is-not-found.md)
+- [An address whose renewals are lost in an overload is called offline](unrenewed-address-is-not-found.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Two programs that run at once can date each other's calls, where there is no keyring](witnesses-are-forgotten.md)

@@ -130,7 +130,6 @@ final class FalseDenialTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/unrenewed-address-is-not-found.md", withExceptions = AssertionError.class)
     void norIfThatMinuteSpansMidnight() {
         assertNotDeniedAfterLostRenewalsAt(Duration.ofHours(24));
     }
