@@ -76,7 +76,7 @@ At `21841209`, which is before [long messages](../decisions/long-messages.md). N
 
 | aim | three seeds | |
 | --- | --- | --- |
-| `starved/large-run` fails no message | None failed on seeds 7451 to 7453. The worst ten seconds had a p99 of 5.4, 4.6 and 4.7 s, and restarts took up to 16.1 s. Its cores are now only 60 to 64% busy when calm | met |
+| `starved/large-run` fails no message | None failed on seeds 7451 to 7453. The worst ten seconds had a p99 of 5.4, 4.6 and 4.7 s, and restarts took up to 16.1 s. But its cores are now only 60 to 64% busy when calm, and it was not run at 70% | met as the file stands |
 | With cores to spare, its peak is at most 1.4 times the calm packets | The worst 30 s had 1.82, 1.90 and **1.94** times those of the 30 s before the deaths, which were 61 to 66 | **missed** |
 | `one-hosting-range` fails none, at 200 routers | None on seeds 7461 to 7463. The p99 was 2,428, 2,148 and 2,166 ms | met |
 | the same, with a third of the range cut off for three minutes | None. 2,267, 2,162 and 1,908 ms | met |
