@@ -5,6 +5,7 @@ Written by `scripts/journal-index`.
 - [Against `first-working`: a tie](against-first-working.md)
 - [Against i2pd and Tor](against-i2pd-and-tor.md)
 - [`50aeddb2` against two earlier releases, Tor and i2pd](against-releases-and-peers.md)
+- [`10621445` against the last release, the first that worked, Tor and i2pd](against-the-release-and-peers.md)
 - [One busy machine](busy-machine.md)
 - [What real lines and the calm search found](calm-search.md)
 - [What the fixes after `bac96f4a` cost](cost-after-bac96f4a.md)

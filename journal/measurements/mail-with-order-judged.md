@@ -11,9 +11,11 @@ Simulated, by the program of `scripts/store-search --mail`. Stopped runs count b
 | 1adcd1c5, where files store resends | 8,400, in runs from 3300000 | 0 |
 | A draft that erased even single picks | 4,800, from 3500000 | 0 |
 | becf4b54, which erases picks | 7,600, from 3600000 | 1: 3700014, which fails before that commit too. The judge and the socket's page now allow it, as case 3 of that entry |
-| fcb37ae7, with the same rules in other packages. Mail and the store have not changed since | 5,800, from 4000000 | 0 |
+| fcb37ae7, with the same rules in other packages | 5,800, from 4000000 | 0 |
+| b4609645, with the same mail and store | 12,400, in runs from 5100000, 5200000 and 5300000 | 1: 5102327, [a stream that changed its label](../bugs/label-changes-within-a-connection.md) |
+| 21841209, which cures that. Mail and the store have not changed since | 5,900, in runs from 5400000, 5500000 and 5600000 | 0 |
 
-**So the last rules have had 13,400 seeds, and not 30,000.** The rest take about two hours of one core. No new stories ran across an upgrade, only the kept ones. How often a drawn story erases picks was not counted.
+**So the last code has had 5,900 seeds, and not 30,000.** The rest take about five hours of one core. The last four rows have 31,700, and one real fault among them. No new stories ran across an upgrade, only the kept ones. How often a drawn story erases picks was not counted.
 
 ## Real processes
 
