@@ -89,6 +89,9 @@ What is left of those two is a crash within the 250 ms and the write that follow
 | Listen for stray packets at every start, as after a lost disk | It would cover old disks too. But a floodfill that guesses the address could then test its guess at every restart, and a NAT may have forgotten the holder |
 | Hold a dial until the disk has it | Every start would wait for a disk, to close a window of a quarter of a second |
 
+**The first version showed restarts to more relays** (1645b544). It saved every dial, answered or not, and took each for a holder. A start on a late line tries many peers, so the next start dialled those to forget: three in `StandInTest.norAServerWheneverItsLineComes`, which failed.
+Now only answered links are saved. One that had no backup is passed over for 40 s, and is dialled only if too few replicas are left. That test passes on its own seed and six others.
+
 **The third is not mended.** It is [the dial to a card that keeps the last record](#what-is-left), in another order. The judge excuses that for a record that is held, and not for one that arrives, so the search will go on finding it.
 
 ## Can a card or a holder link both ends?

@@ -1,5 +1,6 @@
 package org.hollowmere.core.router;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -103,7 +104,11 @@ final class AddressSeparation implements Disclosures {
         boolean isBusy = inUse.stream().anyMatch(this::maySeeDestinations) && netDb.pingNewGuards();
         // A dial during an outage would show the line's return.
         boolean mayDial = links.answeredAt() > timers.now() - Links.SILENCE_MILLIS;
-        for (Contact relay : traces.lasting()) {
+        var toErase = new LinkedHashSet<>(traces.lasting());
+        // Promise 4 cannot wait for the last run's links to lapse, if too few replicas are left without them.
+        if (2 * replicas.stream().filter(this::hasAddress).count() >= replicas.size())
+            toErase.addAll(traces.linkedLastRun());
+        for (Contact relay : toErase) {
             if (inUse.contains(relay) || !maySeeDestinations(relay)) continue;
             isBusy |= traces.erase(
                     relay, netDb::hasOpenCalls, mayDial && netDb.floodfills().holds(relay));

@@ -3,6 +3,7 @@ package org.hollowmere.core.router;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hollowmere.core.backup.PeerBackups;
@@ -27,6 +28,7 @@ final class AddressTraces {
 
     private final Links links;
     private final ExpiringMap<RouterId, Contact> lapsed;
+    private final ExpiringMap<RouterId, Contact> linkedLastRun;
 
     /** The other end keeps the backup of a link that has failed. */
     private final ExpiringMap<RouterId, Contact> failed;
@@ -37,12 +39,16 @@ final class AddressTraces {
     AddressTraces(Timers timers, Links links) {
         this.links = links;
         lapsed = new ExpiringMap<>(timers, LINK_LASTS_MILLIS, MAX_REMEMBERED);
+        linkedLastRun = new ExpiringMap<>(timers, LINK_LASTS_MILLIS, MAX_REMEMBERED);
         failed = new ExpiringMap<>(timers, LINK_LASTS_MILLIS + PeerBackups.KEPT_MILLIS, MAX_REMEMBERED);
     }
 
     /** @param countsAsIt true of the relay, and of others that may be the same machine */
     boolean areAt(Contact relay, Predicate<Endpoint> countsAsIt) {
-        return lapsed.has(relay.id()) || failed.has(relay.id()) || links.hasDialled(countsAsIt);
+        return lapsed.has(relay.id())
+                || linkedLastRun.has(relay.id())
+                || failed.has(relay.id())
+                || links.hasDialled(countsAsIt);
     }
 
     /** Those that will not soon forget by themselves. */
@@ -52,12 +58,35 @@ final class AddressTraces {
                 .toList();
     }
 
-    /** The lasting ones first. */
-    List<Contact> toSave() {
-        return Stream.concat(lasting().stream(), lapsed.values().stream())
+    /** Those that may keep a backup. A dial that was not answered has left nothing. */
+    List<Contact> withBackups() {
+        Stream<Contact> held = answeredLinks().filter(Link::isReliedOn).map(Link::dialledContact);
+        return Stream.concat(held, failed.values().stream())
                 .distinct()
                 .limit(MAX_SAVED)
                 .toList();
+    }
+
+    /** Those that have the address in a link, with or without a backup. */
+    List<Contact> withLinks() {
+        return Stream.of(answeredLinks().map(Link::dialledContact), lapsed.values().stream(), linkedLastRun().stream())
+                .flatMap(Function.identity())
+                .distinct()
+                .limit(MAX_SAVED)
+                .toList();
+    }
+
+    /** They soon forget by themselves, and a dial would show them this start. */
+    List<Contact> linkedLastRun() {
+        return List.copyOf(linkedLastRun.values());
+    }
+
+    void onLinkedLastRun(Contact relay) {
+        linkedLastRun.put(relay.id(), relay);
+    }
+
+    private Stream<Link> answeredLinks() {
+        return links.dialledLinks().stream().filter(Link::isProven);
     }
 
     /** Its link with an earlier run of this router has failed. */
@@ -73,6 +102,7 @@ final class AddressTraces {
             failed.put(relay, link.dialledContact());
         } else if (wasLeaving) {
             lapsed.remove(relay);
+            linkedLastRun.remove(relay);
             failed.remove(relay);
         } else {
             lapsed.put(relay, link.dialledContact());

@@ -1,5 +1,6 @@
 package org.hollowmere.core.router;
 
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.hollowmere.core.link.Contact;
@@ -25,7 +26,8 @@ final class SavedTraces {
     private final AddressTraces traces;
     private final Timer batch;
     private final Runnable onOutdated;
-    private Set<Endpoint> announced = Set.of();
+    private Set<Endpoint> withBackups = Set.of();
+    private Set<Endpoint> withLinks = Set.of();
 
     SavedTraces(Timers timers, AddressTraces traces, Runnable onOutdated) {
         this.traces = traces;
@@ -34,16 +36,18 @@ final class SavedTraces {
     }
 
     void onSending(Endpoint dialled) {
-        if (!announced.contains(dialled) && !batch.isSet()) batch.after(BATCH_MILLIS);
+        if (!withBackups.contains(dialled) && !batch.isSet()) batch.after(BATCH_MILLIS);
     }
 
     void onGivenRecord(Contact floodfill) {
-        if (announced.contains(floodfill.endpoint())) batch.after(0);
+        if (withBackups.contains(floodfill.endpoint()) || withLinks.contains(floodfill.endpoint())) batch.after(0);
     }
 
     byte[] save(long wallClock) {
-        var out = new WireWriter().i64(wallClock);
-        traces.toSave().forEach(relay -> relay.withoutZeroRttKey().write(out));
+        List<Contact> holders = traces.withBackups();
+        var out = new WireWriter().i64(wallClock).u8(holders.size());
+        holders.forEach(relay -> relay.withoutZeroRttKey().write(out));
+        traces.withLinks().forEach(relay -> relay.withoutZeroRttKey().write(out));
         return out.toBytes();
     }
 
@@ -52,16 +56,23 @@ final class SavedTraces {
         try {
             var in = new WireReader(saved);
             if (in.i64() < wallClock - MATTER_MILLIS) return;
-            while (in.remaining() > 0) traces.onLeftBehind(Contact.read(in));
+            for (int count = in.u8(); count > 0; count--) traces.onLeftBehind(Contact.read(in));
+            while (in.remaining() > 0) traces.onLinkedLastRun(Contact.read(in));
         } catch (Malformed _) {
             // An older file has none.
         }
     }
 
     private void announce() {
-        Set<Endpoint> now = traces.toSave().stream().map(Contact::endpoint).collect(Collectors.toSet());
-        if (now.equals(announced)) return;
-        announced = now;
+        Set<Endpoint> backups = endpoints(traces.withBackups());
+        Set<Endpoint> links = endpoints(traces.withLinks());
+        if (backups.equals(withBackups) && links.equals(withLinks)) return;
+        withBackups = backups;
+        withLinks = links;
         onOutdated.run();
+    }
+
+    private static Set<Endpoint> endpoints(List<Contact> relays) {
+        return relays.stream().map(Contact::endpoint).collect(Collectors.toSet());
     }
 }

@@ -201,7 +201,8 @@ class FloodfillRecordsTest {
             var saved = new WireReader(SavedPeers.read(writes.getLast()).traces());
             saved.i64();
             var named = new ArrayList<Endpoint>();
-            while (saved.remaining() > 0) named.add(Contact.read(saved).endpoint());
+            for (int count = saved.u8(); count > 0; count--)
+                named.add(Contact.read(saved).endpoint());
             assertThat(holders).allMatch(holder -> named.contains(holder.endpoint));
         }
         assertThat(holders).isNotEmpty();
