@@ -29,6 +29,7 @@ Written by `scripts/journal-index`.
 - [Scale](scale.md)
 - [Every scenario after the work on changing lines, crowds and hosting ranges](scenarios-after-15ca741.md)
 - [Every scenario, after the redesign of traffic control](scenarios-after-the-redesign.md)
+- [The fault search, with a judge of `not_found`](search-with-absence.md)
 - [What the fault search has found](sim-fault-search.md)
 - [A small network on real processes](small-network-on-real-processes.md)
 - [The store against its targets](the-store-against-its-targets.md)
