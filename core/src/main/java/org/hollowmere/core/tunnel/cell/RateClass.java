@@ -28,6 +28,9 @@ public enum RateClass {
     /** What the longest link holds at an ordinary relay's rate, and the credit that is on its way back. */
     private static final int LEAST_FOR_A_TRANSFER = 384;
 
+    /** More than a first contact, and fewer than a hop puts on a link at once. */
+    private static final int FIRST_FLIGHT_FROM_CELLS = 10;
+
     public final double cellsPerSecond;
     /** Cells that may come at once within the reservation, and that may be sent before the first credit. */
     public final int burst;
@@ -38,6 +41,14 @@ public enum RateClass {
         this.cellsPerSecond = cellsPerSecond;
         this.burst = burst;
         this.window = window;
+    }
+
+    /**
+     * Whether so many cells that wait for a link are a transfer's first flight, which should not wait for slow start. Nothing else
+     * opens a link for a small tunnel, since its window is all that keeps a crowd from a router that is behind.
+     */
+    public boolean isFirstFlight(int cellsWaiting) {
+        return this == CHAT && cellsWaiting >= FIRST_FLIGHT_FROM_CELLS;
     }
 
     /** The most credit that a hop ever gives. */
