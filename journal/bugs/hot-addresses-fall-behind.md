@@ -19,8 +19,8 @@
 ## What the simulator shows
 
 - **The test's plan, at 425 first contacts a second,** has no fault. The address confirmed them all at first. Twenty seconds later it confirmed 265 a second, with its thread full, and the p99 was 27 s. Fourteen tunnels were lost with no hop dead.
-- **The test itself offers 500, and that has got worse.** At `21841209`, seeds 7441 and 7442 timed out 10 and 0 of 15,000 messages, with a median wait of 5 and 8 s, and kept promise 5.
-  At `10621445`, seeds 7441 to 7443 timed out 82 to 88, with a median of 13 to 19 s, and each broke it. [Long messages](../decisions/long-messages.md) are the largest change between the two, which were not bisected.
+- **The test itself offers 500.** At `21841209`, seeds 7441 and 7442 timed out 10 and 0 of 15,000 messages, with a median wait of 5 and 8 s, and kept promise 5.
+  At `10621445`, seeds 7441 to 7443 timed out 82 to 88, with a median of 13 to 19 s, and each broke it. That came from links that opened for any tunnel's credit, and [is cured](../decisions/long-messages.md#a-regression-that-was-merged).
 - **At 1,000 a second,** with the death of a tenth, queues stood at the gateways for up to 7 s, and accepted messages waited 10 to 14 s at the median. Of 58,025, 5,861 were refused and 12 timed out. On a faster core, 1,200 a second had no failure. [The commands](../measurements/the-target.md#the-limits).
 - **With 550 messages a second, and a thread that was 30 or 50 times slower for 30 s,** every lost tunnel was ended by its gateway, in `GatewayHop.enqueue`. That address recovered when its speed returned.
 

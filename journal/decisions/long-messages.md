@@ -13,7 +13,7 @@ So it must go through the two small tunnels that each end has. Four in five of t
 ## The design
 
 - **Credit at rest.** A tunnel's first cell earns it what the hop's line passes in 160 ms, up to 128. Tunnels used to get there after 44 cells, and kept it whatever the line and the memory. Now a narrow line gives 40, and so does a relay that has lent half of its memory.
-- **Credit that follows the rate,** up to 384, which the sender returns as it does on a wide tunnel. A link opens as far as its credit. A gateway that is draining fast holds as many.
+- **Credit that follows the rate,** up to 384, which the sender returns as it does on a wide tunnel. A link opens as far as its credit, once ten cells of a chat tunnel wait for it. A gateway that is draining fast holds as many.
 - **A paced first flight** (`JumpStart`): 1.25 MiB pass the peer's windows, at 1,200 datagrams a second for each tunnel and each lease. It goes only to leases that say their owner has broadband.
 - **Parity** on the last 0.2 s of a burst.
 - **A transfer's own queue** is no sign of widespread congestion, and its first 0.35 s are ignored.
@@ -140,6 +140,40 @@ The third gain is mostly that one seed's, and within the noise of the others.
 
 **`OverloadedRestartTest` missed 2 of its 60 draws** before the second and third cures, at 51 and 62 s. In both the sender's few lookups or session inits were lost for over 20 s among full relays, and neither end had a transfer under way then.
 No cause was found in this change. Forty other draws had a mean of 25.5 s before and 26.0 after, and both a slowest of 35. That test [has missed a draw](../bugs/restart-among-overloaded-relays.md#the-fifth-attempt) after other changes too, so its margin is thin.
+
+## A regression that was merged
+
+None of those checks had an address whose thread is full. In [`OverloadedAddressTest`'s plan](../bugs/hot-addresses-fall-behind.md) the change broke promise 5. On seed 7441, with one part off in each row:
+
+| without | timeouts | median, s |
+| --- | --- | --- |
+| *nothing* | 82 | 13.2 |
+| the new credit | 79 | 16.6 |
+| no credit at rest while behind | 45 | 11.8 |
+| deeper gateways | 200 | 29.2 |
+| short cells that pass | 108 | 24.0 |
+| **links that open for any tunnel's credit** | 0 | 7.2 |
+| all of the change | 1 | 5.8 |
+
+Nobody reports the queue for a processor, so a link's own window is all that keeps a crowd from a router that is behind. Credit for hundreds of cells opened it on every link.
+
+| a link opens for | timeouts on seeds 7441 to 7443 | 100 kB; 1 MiB, warm, on seeds 201 to 203 |
+| --- | --- | --- |
+| *before the change* | 1; 8; 0 | |
+| any tunnel | 82; 86; 88 | 0.80; 1.58 |
+| only a wide one | 0; 0; 13 | 0.98; 1.61 |
+| **that, or a chat tunnel with ten cells waiting** | 0; 12; 10 | 0.83; 1.47 |
+
+Only the second row broke promise 5.
+
+**Real,** before that cure, by `lab transfers scenarios/transfers/internet.json --routers 32 --sizes 1MiB --via socket,socks`, on four cores, old and new in turn. Each is the median of five pairs.
+
+| 1 MiB, seeds 52 and 53 | b46096454 | 565db2b15 |
+| --- | --- | --- |
+| by the socket | 3.07; 2.88 | 1.46; 1.64 |
+| by SOCKS | 3.55; 2.96 | 2.47; 2.42 |
+
+A third seed was stopped for want of cores. SOCKS takes a second more than the socket, which was not traced.
 
 ## What is left
 
