@@ -94,6 +94,20 @@ Now only answered links are saved. One that had no backup is passed over for 40 
 
 **The third is not mended.** It is [the dial to a card that keeps the last record](#what-is-left), in another order. The judge excuses that for a record that is held, and not for one that arrives, so the search will go on finding it.
 
+## Pairs while a network forms
+
+`HostingRangesTest` failed on its seed 2000 at `5b7b606f`. Traced: 17 s after the network's start, a router sent its record to a floodfill, and 0.8 s later dialled it as a guard. The dial arrived first.
+Such a floodfill was withheld only while some other guard was up and had not just refused a tunnel. In a network that is forming, guards often refuse. It is now withheld while any other guard is up.
+
+| `sim --explore --ranges --seed 2000 --seeds 60` | seeds with a pair | other failures |
+| --- | --- | --- |
+| `b4609645` | at least 6 | seed 2031 failed 224 messages |
+| `933eaeab` | 4 | the same seed failed 284 |
+| `5b7b606f` with that change | 1, which is seed 2013 | the same seed failed 214 |
+
+All of those pairs came within the network's first 20 s. Seed 2013 dials two such floodfills as guards, probably because no other was up. Seed 2031 was not traced.
+The cost is that a router whose other guards all refuse waits for them, or for the record to lapse. That was not timed by itself.
+
 ## Can a card or a holder link both ends?
 
 It can have the IP addresses of a sender and of a receiver together, since it may be a card or a holder of both. But while it has an unlisted router's address, that router shows it no key: not its own, nor one that it looks up, nor as the replica behind a cache node.
