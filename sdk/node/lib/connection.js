@@ -24,15 +24,9 @@ export class Connection {
     this.#socket.setEncoding("utf8");
     this.#socket.on("data", (chunk) => this.#read(String(chunk)));
     this.#socket.on("error", () => {}); // It is followed by "close".
+    this.#socket.on("close", () => this.#end());
     /** @type {Promise<void>} */
-    this.ended = new Promise((resolve) => {
-      this.#socket.on("close", () => {
-        this.hasEnded = true;
-        for (const onReply of this.#replies.values()) onReply(DISCONNECTED);
-        this.#replies.clear();
-        resolve();
-      });
-    });
+    this.ended = new Promise((resolve) => this.#socket.on("close", () => resolve()));
   }
 
   /** @param {string} data */
@@ -40,7 +34,7 @@ export class Connection {
     try {
       const folder = openSync(data, "r"); // A socket's own path may have only about a hundred bytes.
       try {
-        await once(this.#socket.connect(`/proc/self/fd/${folder}/api.sock`), "connect");
+        await Promise.race([once(this.#socket.connect(`/proc/self/fd/${folder}/api.sock`), "connect"), this.ended]);
       } finally {
         closeSync(folder);
       }
@@ -71,6 +65,14 @@ export class Connection {
   close() {
     this.#flush();
     this.#socket.destroy();
+    this.#end();
+  }
+
+  #end() {
+    this.hasEnded = true;
+    const unanswered = [...this.#replies.values()];
+    this.#replies.clear();
+    for (const onReply of unanswered) onReply(DISCONNECTED);
   }
 
   /** @param {string} chunk */
@@ -79,6 +81,7 @@ export class Connection {
     lines[0] = this.#unfinished + lines[0];
     this.#unfinished = lines.pop() ?? "";
     for (const text of lines) {
+      if (this.hasEnded) return;
       const line = JSON.parse(text);
       if ("event" in line) {
         this.#onEvent(line);

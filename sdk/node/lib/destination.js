@@ -1,16 +1,22 @@
+import { randomBytes } from "node:crypto";
 import { resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Answers } from "./answers.js";
 import { Connection } from "./connection.js";
 import { Failed, HollowmereError, warn } from "./errors.js";
 import { CREDIT, Inbox } from "./inbox.js";
+import { Letter } from "./letter.js";
 import { newLabel, Outbox } from "./outbox.js";
-import { acknowledge, Responder } from "./responder.js";
+import { Responder } from "./responder.js";
+import { Session } from "./session.js";
 
 /** @import { Line } from "./connection.js" */
+/** @import { Arrival } from "./inbox.js" */
+/** @import { Receipt } from "./letter.js" */
 /** @import { Message } from "./message.js" */
-/** @import { Receipt } from "./outbox.js" */
 /** @import { Handler } from "./responder.js" */
 
+const SEND_WINDOW = 8 << 20; // Unless the router names another.
 const RETRY_MILLIS = 500;
 const LONGEST_TIMER_MILLIS = 2 ** 31 - 1;
 const PASSING_ERRORS = ["disconnected", "not_ready", "no_capacity", "timeout", "in_use", "mailbox_unavailable"];
@@ -25,15 +31,22 @@ const PASSING_ERRORS = ["disconnected", "not_ready", "no_capacity", "timeout", "
  * @param {string} [name]
  * @param {{publish?: boolean, mailbox?: boolean, hosts?: string, oneCopy?: boolean, slot?: number}} [options]
  */
-export function open(data, name, { publish = name !== undefined, mailbox, hosts, oneCopy, slot } = {}) {
-  const opening = { op: "open", name, publish, slot };
-  const mail = { mailbox: true, credit: CREDIT, hosts: hosts?.trim(), one_copy: oneCopy || undefined };
-  return Destination.open(resolve(data), mailbox || hosts !== undefined || oneCopy ? { ...opening, ...mail } : opening);
+export function open(data, name, { publish, mailbox, hosts, oneCopy, slot } = {}) {
+  /** @type {Line} */
+  const opening = { op: "open", name: name ?? undefined, publish: publish ?? undefined, slot };
+  // A message's key counts only for one sender, so a throwaway's address must outlast the router's restart.
+  if (opening.name === undefined) opening.secret = randomBytes(32).toString("hex");
+  if (mailbox || hosts !== undefined || oneCopy) {
+    // Without `publish`, it stays published or not as it was.
+    Object.assign(opening, { mailbox: true, credit: CREDIT, hosts: hosts?.trim(), one_copy: oneCopy || undefined });
+  } else {
+    opening.publish ??= opening.name !== undefined;
+  }
+  return Destination.open(resolve(data), opening);
 }
 
 /** An address of yours. `for await` gives its messages. If the router restarts, it is opened again. */
 export class Destination {
-  /** A throwaway has a new one after the router's restart. */
   address = "";
   /** @type {string | undefined} Where a mailbox with hosts takes mail while its router is off. */
   drop;
@@ -43,23 +56,26 @@ export class Destination {
   #opening;
   #outbox = new Outbox();
   #inbox;
+  #answers;
+  #responder;
   /** @type {Map<string, {resolve: (answer: Message) => void, reject: (error: Error) => void}>} */
   #questions = new Map();
-  /** @type {(() => void)[]} */ #sleepers = [];
-  #closed = false;
-  /** @type {HollowmereError | undefined} */ #error;
+  /** @type {Connection | undefined} The latest, which may not have reached the router yet. */
+  #dialled;
 
   /** @private @param {string} data @param {Line} opening */
   constructor(data, opening) {
     this.#data = data;
     this.#opening = opening;
-    this.#inbox = this.#newInbox();
+    this.#inbox = new Inbox(this.#newSession());
+    this.#answers = new Answers(() => this.#inbox.wake());
+    this.#responder = new Responder(this.#inbox, this.#answers);
   }
 
   /** @param {string} data @param {Line} opening */
   static async open(data, opening) {
     const destination = new Destination(data, opening);
-    await destination.#connect();
+    await destination.#connect(destination.#inbox.session);
     void destination.#stayOpen();
     return destination;
   }
@@ -72,7 +88,9 @@ export class Destination {
    * @param {string} to @param {Uint8Array | string} data @param {{key?: string}} [options] @returns {Promise<Receipt>}
    */
   send(to, data, { key } = {}) {
-    return this.#outbox.send({ op: "send", stream: this.#outbox.labelFor(to), to, key }, data);
+    const letter = letterTo(to, data, key);
+    this.#outbox.send(letter);
+    return letter.receipt;
   }
 
   /**
@@ -83,26 +101,29 @@ export class Destination {
    * @returns {Promise<Message>}
    */
   async request(to, data, { key, timeout = 120_000 } = {}) {
-    if (/^\s*hollowmere:drop:/i.test(to) && !this.drop && !this.#opening.publish) {
+    if (/^\s*hollowmere:drop:/i.test(to) && !this.#opening.mailbox && !this.#opening.publish) {
       throw new Failed("bad_request", "not_delivered", "No answer could come back. Open a mailbox with hosts.");
     }
-    /** @type {Line} */
-    const request = { op: "send", stream: newLabel(), to, key };
+    const [label, question] = [newLabel(), letterTo(to, data, key)];
     let timer;
     try {
-      return await new Promise((resolve, reject) => {
-        this.#questions.set(request.stream, { resolve, reject });
-        this.#outbox.send(request, data).catch(reject);
-        this.#inbox.giveCredit(true);
-        const giveUp = () =>
-          reject(new HollowmereError("timeout", "No answer came in time. The question may have arrived."));
+      const answer = await new Promise((resolve, reject) => {
+        this.#questions.set(label, { resolve, reject });
+        this.#outbox.ask(label, question);
+        question.receipt.catch((error) => this.#takeQuestion(label)?.reject(error));
+        this.#inbox.setStarved(label, true);
+        const giveUp = () => this.#fail(label, "timeout", "No answer came in time. The question may have arrived.");
         if (timeout <= LONGEST_TIMER_MILLIS) timer = setTimeout(giveUp, timeout);
       });
+      this.#outbox.close(label);
+      return answer;
+    } catch (error) {
+      question.fail(/** @type {Error} */ (error));
+      this.#outbox.linger(label); // A late answer may have no other way.
+      throw error;
     } finally {
       clearTimeout(timer);
-      request.data = undefined;
-      this.#questions.delete(request.stream);
-      this.#inbox.connection.write({ op: "close", stream: request.stream });
+      this.#inbox.setStarved(label, false);
     }
   }
 
@@ -110,14 +131,8 @@ export class Destination {
    * Answers each message with what `handler` returns, unless that is nothing, and acknowledges it. Until closed.
    * @param {Handler} handler
    */
-  async onRequest(handler) {
-    let responder = new Responder(handler, this.#inbox);
-    while (this.#isOpen()) {
-      if (responder.inbox !== this.#inbox) responder = new Responder(handler, this.#inbox);
-      const message = this.#take();
-      const wait = message ? responder.add(message) : this.#news();
-      if (wait) await wait;
-    }
+  onRequest(handler) {
+    return this.#responder.run(handler);
   }
 
   /**
@@ -125,78 +140,63 @@ export class Destination {
    * @param {string} op @param {Line} [fields]
    */
   call(op, fields) {
-    return this.#inbox.connection.call({ op, ...fields });
+    return this.#inbox.session.connection.call({ op, ...fields });
   }
 
   /** The address goes offline, unless it is a mailbox. Messages that have no outcome yet fail. */
   async close() {
     this.#end(undefined);
-    await this.#inbox.connection.ended;
+    await this.#dialled?.ended;
   }
 
   async *[Symbol.asyncIterator]() {
-    while (this.#isOpen()) {
-      const message = this.#take();
+    while (this.#inbox.staysOpen()) {
+      const message = this.#inbox.take();
       if (message) yield message;
-      else await this.#news();
+      else await this.#inbox.news();
     }
   }
 
-  #isOpen() {
-    if (this.#error) throw this.#error;
-    return !this.#closed;
+  #newSession() {
+    return new Session(new Connection((event) => this.#onEvent(event)), this.#outbox, "mailbox" in this.#opening);
   }
 
-  #take() {
-    const message = this.#inbox.take();
-    this.#inbox.giveCredit(this.#questions.size > 0);
-    return message;
-  }
-
-  /** @returns {Promise<void>} */
-  #news() {
-    return new Promise((resolve) => this.#sleepers.push(resolve));
-  }
-
-  #wake() {
-    if (this.#sleepers.length > 0) for (const sleeper of this.#sleepers.splice(0)) sleeper();
-  }
-
-  #newInbox() {
-    return new Inbox(new Connection((event) => this.#onEvent(event)), this.#outbox, "mailbox" in this.#opening);
-  }
-
-  async #connect() {
-    const { connection } = this.#inbox;
+  /** @param {Session} session */
+  async #connect(session) {
+    const { connection } = session;
+    this.#dialled = connection;
+    let reply;
     try {
       await connection.connect(this.#data);
-      const reply = await connection.call(this.#opening);
-      this.address = reply.address;
-      this.drop = reply.drop;
-      this.unbrokenSince = reply.unbroken_since;
+      this.#inbox.begin(session);
+      reply = await connection.call(this.#opening);
     } catch (error) {
       connection.close();
       throw error;
     }
-    this.#outbox.onConnected(connection);
+    this.address = reply.address;
+    this.drop = reply.drop;
+    this.unbrokenSince = reply.unbroken_since;
+    this.#outbox.onConnected(connection, reply.send_window ?? SEND_WINDOW);
+    this.#inbox.giveCredit();
   }
 
   async #stayOpen() {
-    while (!this.#closed) {
-      await this.#inbox.connection.ended;
-      this.#outbox.onDisconnected(this.#closed);
+    while (!this.#inbox.isClosed) {
+      await this.#inbox.session.connection.ended;
+      this.#answers.onDisconnected();
+      this.#outbox.onDisconnected(this.#inbox.isClosed);
       if (!this.#opening.mailbox) this.#failQuestions();
       await this.#reopen();
     }
   }
 
   async #reopen() {
-    while (!this.#closed) {
+    while (!this.#inbox.isClosed) {
       await sleep(RETRY_MILLIS);
-      if (this.#closed) return;
-      this.#inbox = this.#newInbox();
+      if (this.#inbox.isClosed) return;
       try {
-        return await this.#connect();
+        return await this.#connect(this.#newSession());
       } catch (error) {
         if (!(error instanceof HollowmereError)) throw error;
         if (!PASSING_ERRORS.includes(error.code)) this.#end(error);
@@ -211,9 +211,9 @@ export class Destination {
         return this.#onMessage(this.#inbox.receive(event));
       case "delivered":
       case "failed":
-        return this.#outbox.onEvent(event);
+        return this.#outbox.onOutcome(event);
       case "closed":
-        this.#outbox.onEvent(event);
+        this.#outbox.onClosed(event);
         if (this.#opening.mailbox) return;
         return this.#fail(event.stream, event.reason, "The stream ended without an answer.");
       case "restored":
@@ -223,29 +223,38 @@ export class Destination {
     }
   }
 
-  /** @param {Message} message */
-  #onMessage(message) {
+  /** @param {Arrival} arrival */
+  #onMessage(arrival) {
+    const { message, session } = arrival;
     const label = message.answers ?? message.stream;
-    const question = this.#questions.get(label);
-    if (!question) {
-      this.#inbox.add(message);
-      this.#wake();
-    } else if (this.#inbox.admits(message)) {
-      this.#questions.delete(label);
-      acknowledge(message);
-      question.resolve(message);
+    if (this.#questions.has(label) && session.admits(message)) {
+      session.ackSoon(message.streamId, message.seq); // Nothing can keep its request from returning it now.
+      session.writeAcks();
+      this.#takeQuestion(label)?.resolve(message);
+    } else {
+      this.#inbox.add(arrival);
     }
-    this.#inbox.giveCredit(this.#questions.size > 0);
+    this.#inbox.giveCredit();
+  }
+
+  /**
+   * Whoever takes it settles it, so that no answer is given to a request that has failed.
+   * @param {string} label
+   */
+  #takeQuestion(label) {
+    const question = this.#questions.get(label);
+    this.#questions.delete(label);
+    return question;
   }
 
   /** @param {HollowmereError | undefined} error */
   #end(error) {
-    this.#closed = true;
-    this.#error ??= error;
-    this.#inbox.connection.close();
+    this.#inbox.close(error);
+    this.#inbox.session.writeAcks();
+    this.#dialled?.close();
+    this.#answers.onDisconnected();
     this.#outbox.onDisconnected(true);
     this.#failQuestions();
-    this.#wake();
   }
 
   #failQuestions() {
@@ -259,7 +268,15 @@ export class Destination {
    * @param {string} label @param {string} code @param {string} hint
    */
   #fail(label, code, hint) {
-    const question = this.#questions.get(label);
-    if (question) queueMicrotask(() => question.reject(new HollowmereError(code, hint)));
+    if (!this.#questions.has(label)) return;
+    queueMicrotask(() => this.#takeQuestion(label)?.reject(new HollowmereError(code, hint)));
   }
+}
+
+/** @param {string} to @param {Uint8Array | string} data @param {string | undefined} key */
+function letterTo(to, data, key) {
+  if (typeof to !== "string" || (key !== undefined && typeof key !== "string")) {
+    throw new TypeError("An address and a key are strings.");
+  }
+  return new Letter(data, { to, key });
 }

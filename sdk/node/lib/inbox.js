@@ -1,117 +1,158 @@
-import { Failed, HollowmereError } from "./errors.js";
+import { BYTES_PER_MESSAGE } from "./letter.js";
 import { Message } from "./message.js";
-import { BYTES_PER_MESSAGE, newLabel } from "./outbox.js";
 import { Queue } from "./queue.js";
+import { Tally } from "./tally.js";
 
-/** @import { Connection, Line } from "./connection.js" */
-/** @import { Outbox, Receipt } from "./outbox.js" */
+/** @import { Line } from "./connection.js" */
+/** @import { HollowmereError } from "./errors.js" */
+/** @import { Session } from "./session.js" */
+
+/**
+ * A message, with what only the library needs of it. `sentAt` is by `performance.now`.
+ * @typedef {{message: Message, session: Session, size: number, sentAt: number}} Arrival
+ */
 
 export const CREDIT = 4 << 20;
 // Beyond this a live message is dropped, and its sender is told of a failure. A mailbox's waits at the router.
 const MAX_UNREAD_BYTES = 64 << 20;
-// By then the sender of a dropped message has given up on its stream.
-const STREAM_ENDS_MILLIS = 120_000;
-// An answer through a drop keeps its stream open for a week, and a connection may have only so many.
-const MAX_ANSWERED_STREAMS = 1024;
+// Beside that, for live senders who have little unread.
+const RESERVE_BYTES = 16 << 20;
 
-/** The messages of one connection that the application has not taken. It passes none whose time is up. */
+/**
+ * The messages that the program has not taken. It passes none whose time is up, or whose connection has ended.
+ *
+ * An ack covers all earlier messages of its stream. So while a handler has one in hand, its stream is *lent*, and
+ * nobody else is given the later ones.
+ */
 export class Inbox {
-  #outbox;
-  #isMailbox;
-  /** @type {Queue<Message>} */ #unread = new Queue();
-  #unreadBytes = 0;
+  isClosed = false;
+  /** @type {HollowmereError | undefined} */ #error;
+  /** @type {Queue<Arrival>} */ #unread = new Queue();
+  /** @type {Map<string, Queue<Arrival>>} */ #lent = new Map();
+  #bytes = new Tally();
   #credit = CREDIT;
-  /** @type {Map<string, {from: number, until: number}>} */ #dropped = new Map();
-  /** @type {Set<string>} */ #answered = new Set();
+  /** @type {Set<unknown>} */ #starved = new Set();
+  /** @type {(() => void)[]} */ #sleepers = [];
 
-  /** @param {Connection} connection @param {Outbox} outbox @param {boolean} isMailbox */
-  constructor(connection, outbox, isMailbox) {
-    this.connection = connection;
-    this.#outbox = outbox;
-    this.#isMailbox = isMailbox;
+  /** @param {Session} session the first */
+  constructor(session) {
+    this.session = session;
   }
 
-  /** @param {Line} event */
+  /**
+   * Its `open` must be the next request, and gives the first credit.
+   * @param {Session} session
+   */
+  begin(session) {
+    this.session = session;
+    this.#unread.takeAll();
+    for (const arrivals of this.#lent.values()) arrivals.takeAll();
+    this.#bytes = new Tally();
+    this.#credit = CREDIT;
+  }
+
+  /** @param {HollowmereError | undefined} error */
+  close(error) {
+    this.isClosed = true;
+    this.#error ??= error;
+    this.wake();
+  }
+
+  /** Throws if an error has closed it. */
+  staysOpen() {
+    if (this.#error) throw this.#error;
+    return !this.isClosed;
+  }
+
+  /** @returns {Promise<void>} */
+  news() {
+    return new Promise((resolve) => this.#sleepers.push(resolve));
+  }
+
+  wake() {
+    if (this.#sleepers.length > 0) for (const sleeper of this.#sleepers.splice(0)) sleeper();
+  }
+
+  /** @param {Line} event @returns {Arrival} */
   receive(event) {
-    const message = new Message(event, this);
-    this.#credit -= message.data.length + BYTES_PER_MESSAGE;
-    return message;
+    const message = new Message(event, this.session);
+    const size = message.data.length + BYTES_PER_MESSAGE;
+    this.#credit -= size;
+    return { message, session: this.session, size, sentAt: performance.now() - (event.age ?? 0) };
   }
 
-  /** @param {Message} message */
-  add(message) {
-    if (this.#unreadBytes > MAX_UNREAD_BYTES && !this.#isMailbox) return this.drop(message);
-    this.#unread.add(message);
-    this.#unreadBytes += message.data.length + BYTES_PER_MESSAGE;
+  /** @param {Arrival} arrival */
+  add(arrival) {
+    const { sender, streamId, seq } = arrival.message;
+    const left = MAX_UNREAD_BYTES - this.#bytes.total;
+    if (!this.session.isMailbox && left < 0 && this.#bytes.of(sender) >= (left + RESERVE_BYTES) / 16) {
+      return this.session.drop(streamId, seq);
+    }
+    this.#bytes.add(sender, arrival.size);
+    this.#unread.add(arrival);
+    this.wake();
   }
 
   take() {
-    for (let message; (message = this.#unread.take()); ) {
-      this.#unreadBytes -= message.data.length + BYTES_PER_MESSAGE;
-      if (this.admits(message)) return message;
+    for (let arrival; (arrival = this.#nextNotLent()); ) if (this.#release(arrival)) return arrival.message;
+    return undefined;
+  }
+
+  /** Lends the stream of the next message, which is also the first that `takeLent` gives. */
+  lendNext() {
+    const arrival = this.#nextNotLent();
+    if (!arrival) return undefined;
+    const arrivals = new Queue();
+    arrivals.add(arrival);
+    this.#lent.set(arrival.message.streamId, arrivals);
+    return arrival.message;
+  }
+
+  /** @param {string} streamId */
+  takeLent(streamId) {
+    for (let arrival; (arrival = this.#lent.get(streamId)?.take()); ) if (this.#release(arrival)) return arrival;
+    return undefined;
+  }
+
+  /**
+   * False, and the stream stays lent, if more of it is waiting.
+   * @param {string} streamId
+   */
+  giveBack(streamId) {
+    return !this.#lent.get(streamId)?.length && this.#lent.delete(streamId);
+  }
+
+  /**
+   * What a reader waits for may be behind mail that nobody can take yet, so a mailbox is read further ahead.
+   * @param {unknown} reader @param {boolean} isStarved
+   */
+  setStarved(reader, isStarved) {
+    if (!isStarved) return void this.#starved.delete(reader);
+    this.#starved.add(reader);
+    this.giveCredit();
+  }
+
+  giveCredit() {
+    const room = (this.#starved.size > 0 ? MAX_UNREAD_BYTES : CREDIT) - this.#bytes.total;
+    const more = Math.min(room, CREDIT) - this.#credit;
+    if (!this.session.isMailbox || more < CREDIT / 4) return;
+    this.#credit += more;
+    this.session.connection.write({ op: "credit", bytes: more });
+  }
+
+  #nextNotLent() {
+    for (let arrival; (arrival = this.#unread.take()); ) {
+      const lent = this.#lent.get(arrival.message.streamId);
+      if (!lent) return arrival;
+      lent.add(arrival);
     }
     return undefined;
   }
 
-  /** @param {Message} message */
-  admits(message) {
-    if (message.deadline <= Date.now()) this.drop(message);
-    return !this.#isDropped(message) && !this.connection.hasEnded;
-  }
-
-  /**
-   * The rest of its stream goes with it, since an ack covers all earlier messages.
-   * @param {Message} message
-   */
-  drop(message) {
-    const now = performance.now();
-    for (const [stream, { until }] of this.#dropped) {
-      if (until >= now) break;
-      this.#dropped.delete(stream);
-    }
-    if (this.#isDropped(message)) return;
-    const until = this.#isMailbox ? Infinity : now + STREAM_ENDS_MILLIS;
-    this.#dropped.set(message.streamId, { from: message.seq, until });
-  }
-
-  /**
-   * An answer may be behind mail that nobody takes, so a mailbox is read further ahead for it.
-   * @param {boolean} awaitsAnswer
-   */
-  giveCredit(awaitsAnswer) {
-    const more = (awaitsAnswer ? MAX_UNREAD_BYTES : CREDIT) - this.#unreadBytes - this.#credit;
-    if (!this.#isMailbox || more < CREDIT / 4) return;
-    this.#credit += more;
-    this.connection.write({ op: "credit", bytes: more });
-  }
-
-  /** @param {Message} message @returns {Promise<unknown>} */
-  ack(message) {
-    return this.#isDropped(message)
-      ? Promise.reject(new HollowmereError("timeout", "A message of that stream came too late."))
-      : this.connection.call({ op: "ack", stream: message.streamId, seq: message.seq });
-  }
-
-  /** @param {Message} message @param {Uint8Array | string} data @returns {Promise<Receipt>} */
-  reply(message, data, anew = false) {
-    if (this.connection.hasEnded) {
-      return Promise.reject(new Failed("disconnected", "not_delivered", "Its stream ended with the connection."));
-    }
-    const request = anew ? { stream: newLabel(), answers: message.stream } : { stream: message.stream };
-    if (this.#isMailbox) {
-      this.#answered.delete(request.stream);
-      this.#answered.add(request.stream);
-      if (this.#answered.size > MAX_ANSWERED_STREAMS) {
-        const [oldest] = this.#answered;
-        this.#answered.delete(oldest);
-        this.connection.write({ op: "close", stream: oldest });
-      }
-    }
-    return this.#outbox.send({ op: "send", ...request }, data);
-  }
-
-  /** @param {Message} message */
-  #isDropped(message) {
-    return message.seq >= (this.#dropped.get(message.streamId)?.from ?? Infinity);
+  /** @param {Arrival} arrival */
+  #release({ message, size }) {
+    this.#bytes.add(message.sender, -size);
+    this.giveCredit();
+    return this.session.admits(message);
   }
 }

@@ -4,4 +4,4 @@ export { Destination, open } from "./destination.js";
 export { Failed, HollowmereError } from "./errors.js";
 export { Message } from "./message.js";
 
-/** @typedef {import("./outbox.js").Receipt} Receipt */
+/** @typedef {import("./letter.js").Receipt} Receipt */

@@ -1,13 +1,13 @@
 /** @import { Line } from "./connection.js" */
-/** @import { Inbox } from "./inbox.js" */
+/** @import { Session } from "./session.js" */
 
 /** A message that has arrived. docs/application-socket.md explains its fields. */
 export class Message {
-  #inbox;
+  #session;
 
-  /** @param {Line} event @param {Inbox} inbox */
-  constructor(event, inbox) {
-    this.#inbox = inbox;
+  /** @param {Line} event @param {Session} session */
+  constructor(event, session) {
+    this.#session = session;
     /** @type {Uint8Array} */ this.data = Buffer.from(event.data, "base64");
     /** @type {string} */ this.sender = event.from;
     /** @type {string} */ this.stream = event.stream;
@@ -32,7 +32,7 @@ export class Message {
 
   /** Says that you have this and every earlier message of its stream. Await it to know that this has counted. */
   ack() {
-    const counted = this.#inbox.ack(this);
+    const counted = this.#session.ack(this);
     counted.catch(() => {}); // A router's restart must not end a program that does not wait.
     return counted;
   }
@@ -42,6 +42,6 @@ export class Message {
    * @param {Uint8Array | string} data
    */
   reply(data) {
-    return this.#inbox.reply(this, data);
+    return this.#session.reply(this.stream, this.sender, data);
   }
 }

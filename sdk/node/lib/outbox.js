@@ -1,152 +1,233 @@
 import { randomUUID } from "node:crypto";
 import { DISCONNECTED } from "./connection.js";
 import { Failed } from "./errors.js";
-import { Queue } from "./queue.js";
+import { Lane, SendQueue } from "./send-queue.js";
 
 /** @import { Connection, Line } from "./connection.js" */
+/** @import { Letter } from "./letter.js" */
 
-/**
- * @typedef {object} Receipt
- * @property {"acknowledged" | "stored" | "held"} kind by the application, on two hosts, or on a mailbox's one disk
- * @property {Date} [until] for a drop, how long the message waits to be read
- */
-
-/**
- * @typedef {object} Letter
- * @property {Line} request
- * @property {number} size
- * @property {(receipt: Receipt) => void} resolve
- * @property {(error: Failed) => void} reject
- */
-
-export const BYTES_PER_MESSAGE = 256;
-const MAX_DATA = 1 << 20;
-// The router reads nothing behind a send that exceeds this, not even the acks that a peer waits for.
-const MAX_UNANSWERED_BYTES = 8 << 20;
 const RECONNECT_MILLIS = 60_000;
+// Streams that only wait for more to answer, or for a late answer. A connection may have only so many.
+const MAX_LINGERING = 1024;
+// Refusals that leave a stream as it was.
+const MISTAKES = ["bad_request", "bad_address", "too_large"];
 
 export function newLabel() {
   return randomUUID();
 }
 
-/** Takes each message to its one outcome. While the router is away, new ones wait for it. */
+/** Takes each letter to its one outcome, in the order of its lane. While the router is away, new ones wait. */
 export class Outbox {
   /** @type {Connection | undefined} */ #connection;
   #closed = false;
-  /** @type {Queue<Letter>} */ #waiting = new Queue();
-  #unansweredBytes = 0;
-  /** @type {Map<string, Letter>} */ #accepted = new Map();
-  /** @type {Map<string, string>} */ #labelsByPeer = new Map();
-  /** @type {Map<string, string>} */ #peersByLabel = new Map();
+  #queue = new SendQueue((lane) => this.#writeNext(lane));
+  /** @type {Map<string, Lane>} */ #lanes = new Map();
+  /** @type {Map<string, Lane>} Those whose stream has not ended. */ #byLabel = new Map();
+  /** @type {Set<Lane>} */ #lingering = new Set();
+  /** @type {Map<string, {lane: Lane, letter: Letter}>} */ #accepted = new Map();
   /** @type {NodeJS.Timeout | undefined} */ #patience;
 
-  /**
-   * Messages to one peer share a stream, and so arrive in order, until it ends.
-   * @param {string} to
-   */
-  labelFor(to) {
-    let label = this.#labelsByPeer.get(to);
-    if (label === undefined) {
-      label = newLabel();
-      this.#labelsByPeer.set(to, label);
-      this.#peersByLabel.set(label, to);
-    }
-    return label;
+  /** @param {Letter} letter */
+  send(letter) {
+    const peer = peerOf(letter);
+    this.#add(this.#lanes.get(`send ${peer}`) ?? this.#newLane(`send ${peer}`, peer, newLabel()), letter);
   }
 
   /**
-   * A request whose `data` is deleted while it waits is never sent.
-   * @param {Line} request @param {Uint8Array | string} data @returns {Promise<Receipt>}
+   * On a stream of its own, which `close` or `linger` must follow.
+   * @param {string} label @param {Letter} letter
    */
-  send(request, data) {
-    if (typeof data !== "string" && !(data instanceof Uint8Array)) {
-      throw new TypeError("A message is a string or a Uint8Array.");
-    }
-    const content = typeof data === "string" ? Buffer.from(data) : Buffer.from(data.buffer, data.byteOffset, data.length);
-    return new Promise((resolve, reject) => {
-      if (content.length > MAX_DATA) throw new Failed("too_large", "not_delivered", "A message has at most 1 MiB.");
-      request.data = content.toString("base64");
-      this.#waiting.add({ request, size: content.length + BYTES_PER_MESSAGE, resolve, reject });
-      this.#write();
-    });
+  ask(label, letter) {
+    this.#add(this.#newLane(`ask ${label}`, peerOf(letter), label), letter);
   }
 
-  /** @param {Connection} connection */
-  onConnected(connection) {
+  /**
+   * Once a stored stream has ended, or with `anew`, its answers take another.
+   * @param {string} stream @param {string} peer @param {Letter} letter @param {boolean} isStored @param {boolean} anew
+   */
+  reply(stream, peer, letter, isStored, anew) {
+    let lane = this.#lanes.get(`reply ${stream}`) ?? this.#byLabel.get(stream);
+    if (!lane) {
+      lane = this.#newLane(`reply ${stream}`, peer, anew ? newLabel() : stream);
+      if (isStored) lane.answers = stream;
+    }
+    if (lane.answers) this.#linger(lane);
+    this.#add(lane, letter);
+  }
+
+  /** @param {string} label */
+  close(label) {
+    const lane = this.#byLabel.get(label);
+    if (!lane) return;
+    lane.isClosing = true;
+    this.#proceed(lane);
+  }
+
+  /** @param {string} label */
+  linger(label) {
+    const lane = this.#byLabel.get(label);
+    if (!lane) return;
+    this.#linger(lane);
+    this.#proceed(lane);
+  }
+
+  /** @param {Connection} connection @param {number} window */
+  onConnected(connection, window) {
     this.#connection = connection;
     this.#stopTimer();
-    this.#write();
+    this.#queue.setWindow(window);
   }
 
   /** @param {boolean} forGood */
   onDisconnected(forGood) {
     this.#connection = undefined;
     this.#closed = forGood;
-    this.#labelsByPeer.clear();
-    this.#peersByLabel.clear();
-    for (const letter of this.#accepted.values()) letter.reject(new Failed("disconnected", "unknown"));
+    this.#queue.setWindow(0);
+    for (const { letter } of this.#accepted.values()) letter.fail(new Failed("disconnected", "unknown"));
     this.#accepted.clear();
     this.#giveUp(); // They must not pass an earlier message whose fate is unknown.
   }
 
   /** @param {Line} event */
-  onEvent(event) {
-    if (event.event !== "delivered") this.#forget(event.stream);
+  onOutcome(event) {
     const name = `${event.seq} ${event.stream}`;
-    const letter = this.#accepted.get(name);
+    const accepted = this.#accepted.get(name);
+    if (!accepted) return;
     this.#accepted.delete(name);
-    if (event.event !== "delivered") letter?.reject(new Failed(event.reason, event.outcome));
-    else letter?.resolve("until" in event ? { kind: event.as, until: new Date(event.until) } : { kind: event.as });
+    accepted.letter.settle(event);
+    accepted.lane.unsettled--;
+    if (event.event === "failed") this.#endStream(accepted.lane, event.reason);
+    this.#proceed(accepted.lane);
   }
 
-  #write() {
-    if (this.#closed) return this.#giveUp();
-    if (!this.#connection) {
-      this.#patience ??= setTimeout(() => this.#giveUp(), RECONNECT_MILLIS);
+  /** @param {Line} event */
+  onClosed(event) {
+    const lane = this.#byLabel.get(event.stream);
+    if (!lane) return;
+    this.#endStream(lane, event.reason);
+    this.#proceed(lane);
+  }
+
+  /** @param {string} name @param {string} peer @param {string} label */
+  #newLane(name, peer, label) {
+    const lane = new Lane(name, peer, label);
+    this.#lanes.set(name, lane);
+    this.#byLabel.set(label, lane);
+    return lane;
+  }
+
+  /** @param {Lane} lane @param {Letter} letter */
+  #add(lane, letter) {
+    lane.waiting.add(letter);
+    this.#proceed(lane);
+    if (this.#closed) this.#giveUp();
+    else if (!this.#connection) this.#patience ??= setTimeout(() => this.#giveUp(), RECONNECT_MILLIS);
+  }
+
+  /** @param {Lane} lane */
+  #linger(lane) {
+    lane.isClosing = false;
+    this.#lingering.delete(lane);
+    this.#lingering.add(lane);
+    if (this.#lingering.size <= MAX_LINGERING) return;
+    const [oldest] = this.#lingering;
+    this.#lingering.delete(oldest);
+    oldest.isClosing = true;
+    this.#proceed(oldest);
+  }
+
+  /** @param {Lane} lane */
+  #proceed(lane) {
+    while (lane.waiting.peek()?.isDone) lane.waiting.take();
+    if (lane.waiting.length === 0) return this.#forgetIfDone(lane);
+    // Any sooner, the next stream could overtake the last.
+    if (lane.hasEnded && lane.unsettled === 0) {
+      if (lane.answers || lane.name.startsWith("send ")) lane.label = newLabel();
+      lane.hasEnded = lane.isOpen = false;
+      this.#byLabel.set(lane.label, lane);
+    }
+    this.#queue.offer(lane);
+  }
+
+  /** @param {Lane} lane */
+  #forgetIfDone(lane) {
+    const hasStream = lane.isOpen && !lane.hasEnded;
+    // The lane of a stored stream outlasts its own, to know that the next answer needs a new label.
+    const isNeeded = (hasStream || lane.answers) && !lane.isClosing;
+    if (lane.unsettled > 0 || isNeeded || this.#lanes.get(lane.name) !== lane) return;
+    this.#lanes.delete(lane.name);
+    this.#lingering.delete(lane);
+    if (!lane.hasEnded) this.#byLabel.delete(lane.label);
+    if (hasStream) this.#connection?.write({ op: "close", stream: lane.label });
+  }
+
+  /** @param {Lane} lane */
+  #writeNext(lane) {
+    const letter = lane.waiting.take();
+    if (!letter || letter.isDone || !this.#connection || this.#connection.hasEnded) {
+      letter?.fail(notConnected());
+      if (lane.waiting.length === 0) this.#forgetIfDone(lane);
       return;
     }
-    while (!this.#connection.hasEnded) {
-      const letter = this.#waiting.peek();
-      if (!letter || this.#unansweredBytes + letter.size > MAX_UNANSWERED_BYTES) return;
-      this.#waiting.take();
-      if (letter.request.data === undefined) continue;
-      this.#unansweredBytes += letter.size;
-      this.#connection.write(letter.request, (reply) => this.#onReply(letter, reply));
-    }
+    const answers = lane.answers === lane.label ? undefined : lane.answers;
+    const request = { op: "send", stream: lane.label, ...letter.fields, answers, data: letter.base64 };
+    letter.base64 = "";
+    lane.unsettled++;
+    this.#queue.onWritten(lane, letter);
+    this.#connection.write(request, this.#onReply.bind(this, lane, letter));
   }
 
-  /** @param {Letter} letter @param {Line} reply */
-  #onReply(letter, reply) {
-    this.#unansweredBytes -= letter.size;
-    const label = letter.request.stream;
-    letter.request.data = undefined;
+  /** @param {Lane} lane @param {Letter} letter @param {Line} reply */
+  #onReply(lane, letter, reply) {
+    this.#queue.onAnswered(lane, letter);
     if (reply.ok) {
-      this.#accepted.set(`${reply.seq} ${label}`, letter);
-    } else if (reply === DISCONNECTED) {
-      letter.reject(new Failed("disconnected", "unknown"));
-    } else {
-      if (reply.error !== "bad_request") this.#forget(label); // That leaves the stream as it was.
-      letter.reject(new Failed(reply.error, "not_delivered", reply.hint));
+      lane.isOpen = true;
+      this.#accepted.set(`${reply.seq} ${lane.label}`, { lane, letter });
+      return;
     }
-    this.#write();
+    lane.unsettled--;
+    if (reply === DISCONNECTED) letter.fail(new Failed("disconnected", "unknown"));
+    else letter.fail(new Failed(reply.error, "not_delivered", reply.hint));
+    if (!MISTAKES.includes(reply.error)) this.#endStream(lane, reply.error);
+    this.#proceed(lane);
+  }
+
+  /**
+   * What waited for it fails with it. What comes from now on waits for the lane's next stream.
+   * @param {Lane} lane @param {string} reason
+   */
+  #endStream(lane, reason) {
+    if (lane.hasEnded) return;
+    lane.hasEnded = true;
+    this.#byLabel.delete(lane.label);
+    for (const letter of lane.waiting.takeAll()) {
+      letter.fail(new Failed(reason, "not_delivered", "Its stream ended before its turn."));
+    }
   }
 
   #giveUp() {
     this.#stopTimer();
-    for (let letter; (letter = this.#waiting.take()); ) {
-      letter.reject(new Failed("disconnected", "not_delivered", "The router is not connected."));
-    }
+    for (const lane of this.#lanes.values()) for (const letter of lane.waiting.takeAll()) letter.fail(notConnected());
+    this.#lanes.clear();
+    this.#byLabel.clear();
+    this.#lingering.clear();
+    this.#queue.clear();
   }
 
   #stopTimer() {
     clearTimeout(this.#patience);
     this.#patience = undefined;
   }
+}
 
-  /** @param {string} label */
-  #forget(label) {
-    const peer = this.#peersByLabel.get(label);
-    this.#peersByLabel.delete(label);
-    if (peer !== undefined) this.#labelsByPeer.delete(peer);
-  }
+/**
+ * White space and capitals do not make another address.
+ * @param {Letter} letter
+ */
+function peerOf(letter) {
+  return letter.fields.to.replace(/\s/g, "").toLowerCase();
+}
+
+function notConnected() {
+  return new Failed("disconnected", "not_delivered", "The router is not connected.");
 }

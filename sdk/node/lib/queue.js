@@ -6,6 +6,10 @@ export class Queue {
   /** @type {T[]} */ #front = [];
   /** @type {T[]} */ #back = [];
 
+  get length() {
+    return this.#front.length + this.#back.length;
+  }
+
   /** @param {T} item */
   add(item) {
     this.#back.push(item);
@@ -19,5 +23,16 @@ export class Queue {
   take() {
     this.peek();
     return this.#front.pop();
+  }
+
+  /** @returns {T[]} */
+  toArray() {
+    return this.#front.slice().reverse().concat(this.#back);
+  }
+
+  takeAll() {
+    const all = this.toArray();
+    [this.#front, this.#back] = [[], []];
+    return all;
   }
 }

@@ -1,86 +1,97 @@
-import { setTimeout as sleep } from "node:timers/promises";
-import { Failed, warn } from "./errors.js";
+import { setImmediate as nextTurn } from "node:timers/promises";
+import { inspect } from "node:util";
+import { warn } from "./errors.js";
+import { Queue } from "./queue.js";
 
-/** @import { Inbox } from "./inbox.js" */
+/** @import { Answer, Answers } from "./answers.js" */
+/** @import { Arrival, Inbox } from "./inbox.js" */
 /** @import { Message } from "./message.js" */
 
-/** @typedef {Uint8Array | string | null | undefined | void} Answer */
 /** @typedef {(message: Message) => Answer | Promise<Answer>} Handler */
 
 const MAX_IN_HAND = 256;
-const PAUSES_MILLIS = [0, 0, 5_000, 30_000]; // Before each try of an answer to stored mail.
+// How long handlers may keep the event loop.
+const SLICE_MILLIS = 10;
 
-/** Runs a handler for each message of one connection: those of one stream in turn, and streams side by side. */
+/** Runs a handler for each message: those of one stream in turn, and streams side by side. Senders take turns. */
 export class Responder {
-  /** @type {Map<string, Message[]>} */ #turns = new Map();
+  #inbox;
+  #answers;
+  /** @type {Map<string, Queue<string>>} Each sender's lent streams that have no handler. */ #turns = new Map();
   #inHand = 0;
-  #onRoom = () => {};
-  #handler;
 
-  /** @param {Handler} handler @param {Inbox} inbox */
-  constructor(handler, inbox) {
-    this.#handler = handler;
-    this.inbox = inbox;
+  /** @param {Inbox} inbox @param {Answers} answers */
+  constructor(inbox, answers) {
+    this.#inbox = inbox;
+    this.#answers = answers;
+  }
+
+  /** @param {Handler} handler */
+  async run(handler) {
+    let until = performance.now() + SLICE_MILLIS;
+    while (this.#inbox.staysOpen()) {
+      const hasMore = this.#beginSome(handler, until);
+      this.#inbox.setStarved(this, !hasMore && this.#inHand < MAX_IN_HAND);
+      // News can come without a turn of the event loop, so only that turn begins a new slice.
+      await (hasMore ? nextTurn() : this.#inbox.isClosed || this.#inbox.news());
+      if (hasMore) until = performance.now() + SLICE_MILLIS;
+    }
   }
 
   /**
-   * Returns a promise if the next message must wait for room.
-   * @param {Message} message @returns {Promise<void> | undefined}
+   * True if its time ran out first.
+   * @param {Handler} handler @param {number} until
    */
-  add(message) {
-    this.#inHand++;
-    const waiting = this.#turns.get(message.streamId);
-    if (waiting) waiting.push(message);
-    else void this.#serve(message.streamId, [message]);
-    return this.#inHand < MAX_IN_HAND ? undefined : new Promise((resolve) => (this.#onRoom = resolve));
-  }
-
-  /** @param {string} stream @param {Message[]} waiting */
-  async #serve(stream, waiting) {
-    this.#turns.set(stream, waiting);
-    for (let message; (message = waiting.shift()); ) {
-      try {
-        if (this.inbox.admits(message)) await this.#answer(message);
-      } catch (error) {
-        const cause = error instanceof Error ? error.stack : error;
-        warn(`A message was not answered, so it and the rest of its stream are not acknowledged: ${cause}`);
-        this.inbox.drop(message);
-      }
-      this.#inHand--;
-      this.#onRoom();
+  #beginSome(handler, until) {
+    for (let first; (first = this.#inbox.lendNext()); ) this.#queue(first);
+    for (let streamId; this.#inHand < MAX_IN_HAND && (streamId = this.#nextTurn()) !== undefined; ) {
+      const arrival = this.#inbox.takeLent(streamId);
+      if (arrival) void this.#handle(handler, arrival);
+      else this.#inbox.giveBack(streamId);
+      if (performance.now() > until) return true;
     }
-    this.#turns.delete(stream);
+    return false;
   }
 
   /** @param {Message} message */
-  async #answer(message) {
-    const answer = await this.#handler(message);
-    if (answer !== undefined && answer !== null) {
-      if (message.deadline === Infinity) await this.#insist(message, answer);
-      else message.reply(answer).catch((error) => warn(`An answer failed: ${error.message}`));
+  #queue({ sender, streamId }) {
+    const streams = this.#turns.get(sender) ?? new Queue();
+    streams.add(streamId);
+    this.#turns.set(sender, streams);
+  }
+
+  #nextTurn() {
+    if (!this.#answers.hasRoom()) return undefined;
+    for (const [sender, streams] of this.#turns) {
+      if (!this.#answers.hasRoomFor(sender)) continue;
+      this.#turns.delete(sender);
+      if (streams.length > 1) this.#turns.set(sender, streams);
+      return streams.take();
     }
-    acknowledge(message);
+    return undefined;
   }
 
   /**
-   * A stored question is kept until its answer has a receipt, or its asker cannot be found.
-   * @param {Message} question @param {Uint8Array | string} answer
+   * A handler that does not wait has its answer counted before the next one begins.
+   * @param {Handler} handler @param {Arrival} arrival
    */
-  async #insist(question, answer) {
-    for (const [tries, pause] of PAUSES_MILLIS.entries()) {
-      if (pause > 0) await sleep(pause, undefined, { ref: false });
-      try {
-        return void (await this.inbox.reply(question, answer, tries > 0));
-      } catch (error) {
-        if (!(error instanceof Failed)) throw error;
-        if (error.code === "not_found") return warn(`An answer failed: ${error.message}`);
-        if (tries === PAUSES_MILLIS.length - 1 || ["disconnected", "too_large"].includes(error.code)) throw error;
-      }
+  async #handle(handler, arrival) {
+    const { message, session } = arrival;
+    this.#inHand++;
+    try {
+      const result = handler(message);
+      this.#answers.give(arrival, isThenable(result) ? await result : result);
+    } catch (error) {
+      warn(`A message was not answered, so it and the rest of its stream are not acknowledged: ${inspect(error)}`);
+      session.drop(message.streamId, message.seq);
     }
+    this.#inHand--;
+    if (!this.#inbox.giveBack(message.streamId)) this.#queue(message);
+    this.#inbox.wake();
   }
 }
 
-/** @param {Message} message */
-export function acknowledge(message) {
-  message.ack().catch((error) => error.code === "disconnected" || warn(`An ack failed: ${error.message}`));
+/** @param {any} result @returns {result is Promise<Answer>} */
+function isThenable(result) {
+  return typeof result?.then === "function";
 }

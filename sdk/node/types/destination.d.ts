@@ -21,7 +21,6 @@ export class Destination {
     static open(data: string, opening: Line): Promise<Destination>;
     /** @private @param {string} data @param {Line} opening */
     private constructor();
-    /** A throwaway has a new one after the router's restart. */
     address: string;
     /** @type {string | undefined} Where a mailbox with hosts takes mail while its router is off. */
     drop: string | undefined;
@@ -63,7 +62,7 @@ export class Destination {
     [Symbol.asyncIterator](): AsyncGenerator<Message, void, unknown>;
     #private;
 }
-import type { Receipt } from "./outbox.js";
+import type { Receipt } from "./letter.js";
 import type { Message } from "./message.js";
 import type { Handler } from "./responder.js";
 import type { Line } from "./connection.js";

@@ -1,36 +1,66 @@
-/** @import { Connection, Line } from "./connection.js" */
-/** @import { Outbox, Receipt } from "./outbox.js" */
+/** @import { Line } from "./connection.js" */
+/** @import { HollowmereError } from "./errors.js" */
+/** @import { Session } from "./session.js" */
+/**
+ * A message, with what only the library needs of it. `sentAt` is by `performance.now`.
+ * @typedef {{message: Message, session: Session, size: number, sentAt: number}} Arrival
+ */
 export const CREDIT: number;
-/** The messages of one connection that the application has not taken. It passes none whose time is up. */
+/**
+ * The messages that the program has not taken. It passes none whose time is up, or whose connection has ended.
+ *
+ * An ack covers all earlier messages of its stream. So while a handler has one in hand, its stream is *lent*, and
+ * nobody else is given the later ones.
+ */
 export class Inbox {
-    /** @param {Connection} connection @param {Outbox} outbox @param {boolean} isMailbox */
-    constructor(connection: Connection, outbox: Outbox, isMailbox: boolean);
-    connection: Connection;
-    /** @param {Line} event */
-    receive(event: Line): Message;
-    /** @param {Message} message */
-    add(message: Message): void;
+    /** @param {Session} session the first */
+    constructor(session: Session);
+    isClosed: boolean;
+    session: Session;
+    /**
+     * Its `open` must be the next request, and gives the first credit.
+     * @param {Session} session
+     */
+    begin(session: Session): void;
+    /** @param {HollowmereError | undefined} error */
+    close(error: HollowmereError | undefined): void;
+    /** Throws if an error has closed it. */
+    staysOpen(): boolean;
+    /** @returns {Promise<void>} */
+    news(): Promise<void>;
+    wake(): void;
+    /** @param {Line} event @returns {Arrival} */
+    receive(event: Line): Arrival;
+    /** @param {Arrival} arrival */
+    add(arrival: Arrival): void;
     take(): Message | undefined;
-    /** @param {Message} message */
-    admits(message: Message): boolean;
+    /** Lends the stream of the next message, which is also the first that `takeLent` gives. */
+    lendNext(): Message | undefined;
+    /** @param {string} streamId */
+    takeLent(streamId: string): Arrival | undefined;
     /**
-     * The rest of its stream goes with it, since an ack covers all earlier messages.
-     * @param {Message} message
+     * False, and the stream stays lent, if more of it is waiting.
+     * @param {string} streamId
      */
-    drop(message: Message): void;
+    giveBack(streamId: string): boolean;
     /**
-     * An answer may be behind mail that nobody takes, so a mailbox is read further ahead for it.
-     * @param {boolean} awaitsAnswer
+     * What a reader waits for may be behind mail that nobody can take yet, so a mailbox is read further ahead.
+     * @param {unknown} reader @param {boolean} isStarved
      */
-    giveCredit(awaitsAnswer: boolean): void;
-    /** @param {Message} message @returns {Promise<unknown>} */
-    ack(message: Message): Promise<unknown>;
-    /** @param {Message} message @param {Uint8Array | string} data @returns {Promise<Receipt>} */
-    reply(message: Message, data: Uint8Array | string, anew?: boolean): Promise<Receipt>;
+    setStarved(reader: unknown, isStarved: boolean): undefined;
+    giveCredit(): void;
     #private;
 }
-import type { Connection } from "./connection.js";
+/**
+ * A message, with what only the library needs of it. `sentAt` is by `performance.now`.
+ */
+export type Arrival = {
+    message: Message;
+    session: Session;
+    size: number;
+    sentAt: number;
+};
+import type { Session } from "./session.js";
+import type { HollowmereError } from "./errors.js";
 import type { Line } from "./connection.js";
 import { Message } from "./message.js";
-import type { Receipt } from "./outbox.js";
-import type { Outbox } from "./outbox.js";

@@ -1,4 +1,4 @@
 export { Message } from "./message.js";
-export type Receipt = import("./outbox.js").Receipt;
+export type Receipt = import("./letter.js").Receipt;
 export { Destination, open } from "./destination.js";
 export { Failed, HollowmereError } from "./errors.js";

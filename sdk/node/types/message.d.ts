@@ -1,9 +1,9 @@
 /** @import { Line } from "./connection.js" */
-/** @import { Inbox } from "./inbox.js" */
+/** @import { Session } from "./session.js" */
 /** A message that has arrived. docs/application-socket.md explains its fields. */
 export class Message {
-    /** @param {Line} event @param {Inbox} inbox */
-    constructor(event: Line, inbox: Inbox);
+    /** @param {Line} event @param {Session} session */
+    constructor(event: Line, session: Session);
     /** @type {Uint8Array} */ data: Uint8Array;
     /** @type {string} */ sender: string;
     /** @type {string} */ stream: string;
@@ -27,8 +27,8 @@ export class Message {
      * Answers on its stream, or through its sender's drop.
      * @param {Uint8Array | string} data
      */
-    reply(data: Uint8Array | string): Promise<import("./outbox.js").Receipt>;
+    reply(data: Uint8Array | string): Promise<import("./letter.js").Receipt>;
     #private;
 }
 import type { Line } from "./connection.js";
-import type { Inbox } from "./inbox.js";
+import type { Session } from "./session.js";

@@ -3,9 +3,13 @@
  * @template T
  */
 export class Queue<T> {
+    get length(): number;
     /** @param {T} item */
     add(item: T): void;
     peek(): T | undefined;
     take(): T | undefined;
+    /** @returns {T[]} */
+    toArray(): T[];
+    takeAll(): T[];
     #private;
 }

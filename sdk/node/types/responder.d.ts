@@ -1,18 +1,13 @@
-/** @param {Message} message */
-export function acknowledge(message: Message): void;
-/** Runs a handler for each message of one connection: those of one stream in turn, and streams side by side. */
+/** Runs a handler for each message: those of one stream in turn, and streams side by side. Senders take turns. */
 export class Responder {
-    /** @param {Handler} handler @param {Inbox} inbox */
-    constructor(handler: Handler, inbox: Inbox);
-    inbox: Inbox;
-    /**
-     * Returns a promise if the next message must wait for room.
-     * @param {Message} message @returns {Promise<void> | undefined}
-     */
-    add(message: Message): Promise<void> | undefined;
+    /** @param {Inbox} inbox @param {Answers} answers */
+    constructor(inbox: Inbox, answers: Answers);
+    /** @param {Handler} handler */
+    run(handler: Handler): Promise<void>;
     #private;
 }
-export type Answer = Uint8Array | string | null | undefined | void;
 export type Handler = (message: Message) => Answer | Promise<Answer>;
-import type { Message } from "./message.js";
 import type { Inbox } from "./inbox.js";
+import type { Answers } from "./answers.js";
+import type { Message } from "./message.js";
+import type { Answer } from "./answers.js";

@@ -2,7 +2,7 @@
 
 from hollowmere._destination import Destination, open
 from hollowmere._errors import Failed, HollowmereError
+from hollowmere._letter import Receipt
 from hollowmere._message import Message
-from hollowmere._outbox import Receipt
 
 __all__ = ["Destination", "Failed", "HollowmereError", "Message", "Receipt", "open"]

@@ -70,6 +70,7 @@ class Connection(asyncio.Protocol):
         if hasattr(self, "_transport"):
             self._flush()
             self._transport.abort()
+        self.connection_lost(None)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -82,6 +83,8 @@ class Connection(asyncio.Protocol):
         lines = (self._unfinished + whole).decode().split("\n")
         self._unfinished = bytearray(rest)
         for line in map(json.loads, lines):
+            if self.ended.is_set():
+                return
             if "event" in line:
                 self._on_event(line)
             elif on_reply := self._replies.pop(line.get("id"), None):

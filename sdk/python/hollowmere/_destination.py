@@ -1,14 +1,19 @@
 import asyncio
 import os
+import secrets
 from typing import Any, Self
 
+from hollowmere._answers import Answers
 from hollowmere._connection import Connection, Line
 from hollowmere._errors import LOG, Failed, HollowmereError
 from hollowmere._inbox import CREDIT, Inbox
+from hollowmere._letter import Letter, Receipt
 from hollowmere._message import Message
-from hollowmere._outbox import Outbox, Receipt, new_label
+from hollowmere._outbox import Outbox, new_label
 from hollowmere._responder import Handler, Responder
+from hollowmere._session import Session
 
+SEND_WINDOW = 8 << 20  # Unless the router names another.
 RETRY_SECONDS = 0.5
 PASSING_ERRORS = {"disconnected", "not_ready", "no_capacity", "timeout", "in_use", "mailbox_unavailable"}
 
@@ -28,10 +33,13 @@ async def open(
     The same `name` gives the same address each time. With none it is a throwaway, which can only begin conversations.
     A mailbox takes messages while you are away. A new one needs `hosts`, which is a token, or `one_copy`.
     """
-    request: Line = {"op": "open", "name": name, "publish": name is not None if publish is None else publish}
-    if mailbox or hosts is not None or one_copy:
+    request: Line = {"op": "open", "name": name, "publish": publish, "slot": slot}
+    if mailbox or hosts is not None or one_copy:  # Without `publish`, it stays published or not as it was.
         request |= {"mailbox": True, "credit": CREDIT, "hosts": hosts and hosts.strip(), "one_copy": one_copy or None}
-    request["slot"] = slot
+    elif publish is None:
+        request["publish"] = name is not None
+    if name is None:  # A message's key counts only for one sender, so the address must outlast the router's restart.
+        request["secret"] = secrets.token_hex(32)
     destination = Destination(os.path.abspath(data), {k: v for k, v in request.items() if v is not None})
     await destination._open()
     destination._keeper = asyncio.create_task(destination._stay_open())
@@ -41,10 +49,9 @@ async def open(
 class Destination:
     """An address of yours. `async for` gives its messages. If the router restarts, it is opened again."""
 
-    address: str  # A throwaway has a new one after the router's restart.
+    address: str
     drop: str | None  # The address at which a mailbox with hosts takes mail while its router is off.
     unbroken_since: float | None  # The Unix time before which a mailbox may have lost mail.
-    _inbox: Inbox
     _keeper: asyncio.Task[None]
 
     def __init__(self, data: str, opening: Line) -> None:
@@ -52,48 +59,64 @@ class Destination:
         self._opening = opening
         self._is_mailbox = "mailbox" in opening
         self._outbox = Outbox()
+        self._inbox = Inbox()
+        self._answers = Answers(self._inbox.news.set)
+        self._responder = Responder(self._inbox, self._answers)
         self._questions: dict[str, asyncio.Future[Message]] = {}
-        self._news = asyncio.Event()
-        self._closed = False
-        self._error: HollowmereError | None = None
 
     def send(self, to: str, data: bytes | str, *, key: str | None = None) -> asyncio.Future[Receipt]:
         """Sends up to 1 MiB to an address or a drop. The result is its receipt, or raises `Failed`.
 
         Messages to one peer arrive in the order of these calls. A mailbox keeps only one of those with the same `key`.
         """
-        return self._send(self._outbox.label_for(to), to, data, key)
+        letter = letter_to(to, data, key)
+        self._outbox.send(letter)
+        return letter.receipt
 
     async def request(
         self, to: str, data: bytes | str, *, key: str | None = None, timeout: float | None = 120
     ) -> Message:
         """Sends a message on a stream of its own, and returns the first answer, which it acknowledges."""
-        if to.lstrip().lower().startswith("hollowmere:drop:") and not (self.drop or self._opening["publish"]):
+        if to.lstrip().lower().startswith("hollowmere:drop:") and not (self._is_mailbox or self._opening["publish"]):
             raise Failed("bad_request", "not_delivered", "No answer could come back. Open a mailbox with hosts.")
-        label = new_label()
-        receipt = self._send(label, to, data, key)
-        answer: asyncio.Future[Message] = asyncio.get_running_loop().create_future()
+        loop = asyncio.get_running_loop()
+        label, question = new_label(), letter_to(to, data, key)
+        answer: asyncio.Future[Message] = loop.create_future()
+        late = HollowmereError("timeout", "No answer came in time. The question may have arrived.")
+        timer = None if timeout is None else loop.call_later(timeout, fail, answer, late)
         self._questions[label] = answer
-        receipt.add_done_callback(lambda _: fail(answer, None if receipt.cancelled() else receipt.exception()))
-        self._inbox.give_credit(True)
+        self._outbox.ask(label, question)
+        question.receipt.add_done_callback(lambda it: fail(answer, None if it.cancelled() else it.exception()))
+        self._inbox.set_starved(answer, True)
         try:
-            async with asyncio.timeout(timeout):
-                return await answer
-        except TimeoutError:
-            raise HollowmereError("timeout", "No answer came in time. The question may have arrived.") from None
+            message = await answer
+        except BaseException:
+            if answer.done() and not answer.cancelled() and not answer.exception():  # It came with the cancellation.
+                self._inbox.give_back(answer.result().stream_id, answer.result())
+            question.receipt.cancel()
+            self._outbox.linger(label)  # A late answer may have no other way.
+            raise
         finally:
             del self._questions[label]
-            receipt.cancel()
-            self._inbox.write_acks()
-            self._inbox.connection.write({"op": "close", "stream": label})
+            self._inbox.set_starved(answer, False)
+            if timer:
+                timer.cancel()
+        self._inbox.give_back(message.stream_id)
+        message._session.ack_soon(message.stream_id, message.seq)
+        message._session.write_acks()
+        self._outbox.close(label)
+        return message
 
     async def on_request(self, handler: Handler) -> None:
-        """Answers each message with what `handler` returns, unless that is None, and acknowledges it. Until closed."""
-        await Responder(handler).run(self)
+        """Answers each message with what `handler` returns, unless that is None, and acknowledges it. Until closed.
+
+        If it is cancelled, so are its handlers, and the messages that none had begun are left for the next reader.
+        """
+        await self._responder.run(handler)
 
     async def call(self, op: str, **fields: Any) -> dict[str, Any]:
         """Any other request of the application socket, such as `status`, `ping` or `wake`."""
-        return await self._inbox.connection.call({"op": op, **fields})
+        return await self._inbox.session.connection.call({"op": op, **fields})
 
     async def close(self) -> None:
         """The address goes offline, unless it is a mailbox. Messages that have no outcome yet fail."""
@@ -111,27 +134,18 @@ class Destination:
         return self
 
     async def __anext__(self) -> Message:
-        while not self._closed:
-            message = self._inbox.take()
-            if self._is_mailbox:
-                self._inbox.give_credit(bool(self._questions))
-            if message:
+        while not self._inbox.is_closed:
+            if message := self._inbox.take():
                 return message
-            self._news.clear()
-            await self._news.wait()
-        raise self._error or StopAsyncIteration
-
-    def _send(self, label: str, to: str, data: bytes | str, key: str | None) -> asyncio.Future[Receipt]:
-        request = {"op": "send", "stream": label, "to": to}
-        if key is not None:
-            request["key"] = key
-        return self._outbox.send(request, data)
+            self._inbox.news.clear()
+            await self._inbox.news.wait()
+        raise self._inbox.error or StopAsyncIteration
 
     async def _open(self) -> None:
         connection = Connection(self._on_event)
         try:
             await connection.connect(self._data)
-            self._inbox = Inbox(connection, self._outbox, self._is_mailbox)
+            self._inbox.begin(Session(connection, self._outbox, self._is_mailbox))
             reply = await connection.call(self._opening)
         except BaseException:
             connection.close()
@@ -139,18 +153,20 @@ class Destination:
         self.address = reply["address"]
         self.drop = reply.get("drop")
         self.unbroken_since = reply["unbroken_since"] / 1000 if "unbroken_since" in reply else None
-        self._outbox.on_connected(connection)
+        self._outbox.on_connected(connection, reply.get("send_window", SEND_WINDOW))
+        self._inbox.give_credit()
 
     async def _stay_open(self) -> None:
-        while not self._closed:
-            await self._inbox.connection.ended.wait()
-            self._outbox.on_disconnected(for_good=self._closed)
+        while not self._inbox.is_closed:
+            await self._inbox.session.connection.ended.wait()
+            self._answers.on_disconnected()
+            self._outbox.on_disconnected(for_good=self._inbox.is_closed)
             if not self._is_mailbox:
                 self._fail_questions()
             await self._reopen()
 
     async def _reopen(self) -> None:
-        while not self._closed:
+        while not self._inbox.is_closed:
             await asyncio.sleep(RETRY_SECONDS)
             try:
                 return await self._open()
@@ -163,9 +179,9 @@ class Destination:
             case "message":
                 self._on_message(self._inbox.receive(event))
             case "delivered" | "failed":
-                self._outbox.on_event(event)
+                self._outbox.on_outcome(event)
             case "closed":
-                self._outbox.on_event(event)
+                self._outbox.on_closed(event)
                 if not self._is_mailbox and (answer := self._questions.get(event["stream"])):
                     error = HollowmereError(event["reason"], "The stream ended without an answer.")
                     answer.get_loop().call_soon(fail, answer, error)  # Behind the question's own failure.
@@ -176,28 +192,30 @@ class Destination:
 
     def _on_message(self, message: Message) -> None:
         answer = self._questions.get(message.answers or message.stream) if self._questions else None
-        if answer is None or answer.done():
-            self._inbox.add(message)
-            self._news.set()
-        elif self._inbox.admits(message):
-            self._inbox.ack_soon(message)
+        if answer and not answer.done() and message._session.admits(message) and self._inbox.lend(message.stream_id):
             answer.set_result(message)
-        if self._is_mailbox:
-            self._inbox.give_credit(bool(self._questions))
+        else:
+            self._inbox.add(message)
+        self._inbox.give_credit()
 
     def _end(self, error: HollowmereError | None) -> None:
-        self._closed = True
-        self._error = self._error or error
-        self._inbox.write_acks()
-        self._inbox.connection.close()
+        self._inbox.close(error)
+        self._inbox.session.write_acks()
+        self._inbox.session.connection.close()
+        self._answers.on_disconnected()
         self._outbox.on_disconnected(for_good=True)
         self._fail_questions()
-        self._news.set()
 
     def _fail_questions(self) -> None:
         for answer in self._questions.values():
             error = HollowmereError("disconnected", "The connection ended before an answer came.")
             answer.get_loop().call_soon(fail, answer, error)
+
+
+def letter_to(to: str, data: bytes | str, key: str | None) -> Letter:
+    if not isinstance(to, str) or not isinstance(key, str | None):
+        raise TypeError("An address and a key are strings.")
+    return Letter(data, {"to": to} if key is None else {"to": to, "key": key})
 
 
 def fail(answer: asyncio.Future[Message], error: BaseException | None) -> None:

@@ -1,68 +1,52 @@
 import asyncio
 import math
+import time
 from binascii import a2b_base64
+from sys import intern
 from typing import TYPE_CHECKING
 
 from hollowmere._connection import Line
-from hollowmere._outbox import Receipt
+from hollowmere._letter import BYTES_PER_MESSAGE, Receipt
 
 if TYPE_CHECKING:
-    from hollowmere._inbox import Inbox
+    from hollowmere._session import Session
 
 
 class Message:
     """A message that has arrived. docs/application-socket.md explains its fields."""
 
-    __slots__ = ("data", "stream", "stream_id", "seq", "_event", "_inbox")
+    __slots__ = (
+        "data", "sender", "stream", "stream_id", "seq", "deadline", "again", "gap", "answers", "reply_to", "reader",
+        "_session", "_number", "_size", "_sent_at",
+    )  # fmt: skip
 
-    def __init__(self, event: Line, inbox: "Inbox") -> None:
-        self.data = a2b_base64(event.pop("data"))
+    def __init__(self, event: Line, session: "Session", number: int) -> None:
+        self.data = a2b_base64(event["data"])
+        self.sender: str = intern(event["from"])
         self.stream: str = event["stream"]
         self.stream_id: str = event.get("stream_id", self.stream)  # With `seq`, a stored message's lasting name.
         self.seq: int = event["seq"]
-        self._event = event
-        self._inbox = inbox
+        # The Unix time by which to acknowledge it. A mailbox's messages have for ever.
+        self.deadline: float = event["deadline"] / 1000 if "deadline" in event else math.inf
+        self.again: bool = event.get("again", False)  # Whether it may have been shown before.
+        self.gap: bool = event.get("gap", False)  # Whether earlier messages of its stream are missing.
+        self.answers: str | None = event.get("answers")
+        self.reply_to: str | None = intern(event["reply_to"]) if "reply_to" in event else None
+        self.reader: str | None = event.get("reader")
+        self._session = session
+        self._number = number  # In the order of arrival.
+        self._size = len(self.data) + BYTES_PER_MESSAGE
+        self._sent_at: float = time.monotonic() - event.get("age", 0) / 1000
 
     @property
     def text(self) -> str:
         """Its data as UTF-8. Bytes that are not become U+FFFD."""
         return self.data.decode(errors="replace")
 
-    @property
-    def sender(self) -> str:
-        return str(self._event["from"])
-
-    @property
-    def deadline(self) -> float:
-        """The Unix time by which to acknowledge it. A mailbox's messages have for ever."""
-        return float(self._event.get("deadline", math.inf)) / 1000
-
-    @property
-    def again(self) -> bool:
-        """Whether a mailbox may have shown it before."""
-        return bool(self._event.get("again"))
-
-    @property
-    def gap(self) -> bool:
-        """Whether earlier messages of its stream are missing."""
-        return bool(self._event.get("gap"))
-
-    @property
-    def answers(self) -> str | None:
-        return self._event.get("answers")
-
-    @property
-    def reply_to(self) -> str | None:
-        return self._event.get("reply_to")
-
-    @property
-    def reader(self) -> str | None:
-        return self._event.get("reader")
-
     def ack(self) -> asyncio.Future[Line]:
         """Says that you have this and every earlier message of its stream. Await it to know that this has counted."""
-        return self._inbox.ack(self)
+        return self._session.ack(self)
 
     def reply(self, data: bytes | str) -> asyncio.Future[Receipt]:
         """Answers on its stream, or through its sender's drop."""
-        return self._inbox.reply(self, data)
+        return self._session.reply(self.stream, self.sender, data)

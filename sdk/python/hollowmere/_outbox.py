@@ -1,38 +1,19 @@
 import asyncio
 import secrets
 from binascii import b2a_base64
-from collections import deque
-from dataclasses import dataclass
+from collections import OrderedDict
 from functools import partial
-from typing import Literal
 
 from hollowmere._connection import DISCONNECTED, Connection, Line
 from hollowmere._errors import Failed
+from hollowmere._letter import Letter
+from hollowmere._send_queue import Lane, SendQueue
 
-MAX_DATA = 1 << 20
-BYTES_PER_MESSAGE = 256
-# The router reads nothing behind a send that exceeds this, not even the acks that a peer waits for.
-MAX_UNANSWERED_BYTES = 8 << 20
 RECONNECT_SECONDS = 60
-
-
-@dataclass(frozen=True, slots=True)
-class Receipt:
-    """The application has `acknowledged` it, two hosts have `stored` it, or it is `held` on a mailbox's one disk."""
-
-    kind: Literal["acknowledged", "stored", "held"]
-    until: float | None = None  # For a drop: the Unix time until which it waits to be read.
-
-
-@dataclass(slots=True)
-class Letter:
-    request: Line
-    size: int
-    receipt: asyncio.Future[Receipt]
-
-    def fail(self, error: Failed) -> None:
-        if not self.receipt.done():
-            self.receipt.set_exception(error)
+# Streams that only wait for more to answer, or for a late answer. A connection may have only so many.
+MAX_LINGERING = 1024
+# Refusals that leave a stream as it was.
+MISTAKES = {"bad_request", "bad_address", "too_large"}
 
 
 def new_label() -> str:
@@ -40,98 +21,180 @@ def new_label() -> str:
 
 
 class Outbox:
-    """Takes each message to its one outcome. While the router is away, new ones wait for it."""
+    """Takes each letter to its one outcome, in the order of its lane. While the router is away, new ones wait."""
 
     def __init__(self) -> None:
-        self._loop = asyncio.get_running_loop()
         self._connection: Connection | None = None
         self._closed = False
-        self._waiting: deque[Letter] = deque()
-        self._unanswered_bytes = 0
-        self._accepted: dict[tuple[str, int], Letter] = {}
-        self._labels: dict[str, str] = {}  # By peer.
-        self._peers: dict[str, str] = {}  # By label.
+        self._queue = SendQueue(self._write_next)
+        self._lanes: dict[tuple[str, str], Lane] = {}
+        self._by_label: dict[str, Lane] = {}  # Those whose stream has not ended.
+        self._lingering: OrderedDict[Lane, None] = OrderedDict()
+        self._accepted: dict[tuple[str, int], tuple[Lane, Letter]] = {}
         self._patience: asyncio.TimerHandle | None = None
 
-    def label_for(self, to: str) -> str:
-        """Messages to one peer share a stream, and so arrive in order, until it ends."""
-        if to not in self._labels:
-            self._labels[to] = label = new_label()
-            self._peers[label] = to
-        return self._labels[to]
+    def send(self, letter: Letter) -> None:
+        peer = peer_of(letter)
+        self._add(self._lanes.get(("send", peer)) or self._new_lane(("send", peer), peer, new_label()), letter)
 
-    def send(self, request: Line, data: bytes | str) -> asyncio.Future[Receipt]:
-        content = data.encode() if isinstance(data, str) else memoryview(data).tobytes()
-        letter = Letter(request, len(content) + BYTES_PER_MESSAGE, self._loop.create_future())
-        if len(content) > MAX_DATA:
-            letter.fail(Failed("too_large", "not_delivered", "A message has at most 1 MiB."))
-        else:
-            request["data"] = b2a_base64(content, newline=False).decode()
-            self._waiting.append(letter)
-            self._write()
-        return letter.receipt
+    def ask(self, label: str, letter: Letter) -> None:
+        """On a stream of its own, which `close` or `linger` must follow."""
+        self._add(self._new_lane(("ask", label), peer_of(letter), label), letter)
 
-    def on_connected(self, connection: Connection) -> None:
+    def reply(self, stream: str, peer: str, letter: Letter, is_stored: bool, anew: bool) -> None:
+        """Once a stored stream has ended, or with `anew`, its answers take another."""
+        lane = self._lanes.get(("reply", stream)) or self._by_label.get(stream)
+        if lane is None:
+            lane = self._new_lane(("reply", stream), peer, new_label() if anew else stream)
+            lane.answers = stream if is_stored else None
+        if lane.answers:
+            self._linger(lane)
+        self._add(lane, letter)
+
+    def close(self, label: str) -> None:
+        if lane := self._by_label.get(label):
+            lane.is_closing = True
+            self._proceed(lane)
+
+    def linger(self, label: str) -> None:
+        if lane := self._by_label.get(label):
+            self._linger(lane)
+            self._proceed(lane)
+
+    def on_connected(self, connection: Connection, window: int) -> None:
         self._connection = connection
-        if self._patience:
-            self._patience.cancel()
-            self._patience = None
-        self._write()
+        self._stop_timer()
+        self._queue.set_window(window)
 
     def on_disconnected(self, for_good: bool) -> None:
         self._connection = None
         self._closed = for_good
-        self._labels.clear()
-        self._peers.clear()
-        for letter in self._accepted.values():
+        self._queue.set_window(0)
+        for _, letter in self._accepted.values():
             letter.fail(Failed("disconnected", "unknown"))
         self._accepted.clear()
         self._give_up()  # They must not pass an earlier message whose fate is unknown.
 
-    def on_event(self, event: Line) -> None:
-        if event["event"] != "delivered":
-            self._forget(event["stream"])
-        letter = self._accepted.pop((event["stream"], event.get("seq", -1)), None)
-        if letter is None or letter.receipt.done():
-            return
-        if event["event"] == "delivered":
-            letter.receipt.set_result(Receipt(event["as"], event["until"] / 1000 if "until" in event else None))
-        else:
-            letter.fail(Failed(event["reason"], event["outcome"]))
+    def on_outcome(self, event: Line) -> None:
+        if accepted := self._accepted.pop((event["stream"], event["seq"]), None):
+            lane, letter = accepted
+            letter.settle(event)
+            lane.unsettled -= 1
+            if event["event"] == "failed":
+                self._end_stream(lane, event["reason"])
+            self._proceed(lane)
 
-    def _write(self) -> None:
+    def on_closed(self, event: Line) -> None:
+        if lane := self._by_label.get(event["stream"]):
+            self._end_stream(lane, event["reason"])
+            self._proceed(lane)
+
+    def _new_lane(self, name: tuple[str, str], peer: str, label: str) -> Lane:
+        self._lanes[name] = self._by_label[label] = lane = Lane(name, peer, label)
+        return lane
+
+    def _add(self, lane: Lane, letter: Letter) -> None:
+        lane.waiting.append(letter)
+        self._proceed(lane)
         if self._closed:
             self._give_up()
-        elif not self._connection:
-            self._patience = self._patience or self._loop.call_later(RECONNECT_SECONDS, self._give_up)
-        elif not self._connection.ended.is_set():
-            while self._waiting and self._unanswered_bytes + self._waiting[0].size <= MAX_UNANSWERED_BYTES:
-                letter = self._waiting.popleft()
-                if not letter.receipt.done():  # Or its sender has cancelled it.
-                    self._unanswered_bytes += letter.size
-                    self._connection.write(letter.request, partial(self._on_reply, letter))
+        elif not self._connection and not self._patience:
+            self._patience = asyncio.get_running_loop().call_later(RECONNECT_SECONDS, self._give_up)
 
-    def _on_reply(self, letter: Letter, reply: Line) -> None:
-        self._unanswered_bytes -= letter.size
-        label = letter.request["stream"]
-        del letter.request["data"]
+    def _linger(self, lane: Lane) -> None:
+        lane.is_closing = False
+        self._lingering[lane] = None
+        self._lingering.move_to_end(lane)
+        if len(self._lingering) > MAX_LINGERING:
+            oldest, _ = self._lingering.popitem(last=False)
+            oldest.is_closing = True
+            self._proceed(oldest)
+
+    def _proceed(self, lane: Lane) -> None:
+        while lane.waiting and lane.waiting[0].receipt.done():
+            lane.waiting.popleft()
+        if not lane.waiting:
+            self._forget_if_done(lane)
+            return
+        if lane.has_ended and not lane.unsettled:  # Any sooner, the next stream could overtake the last.
+            if lane.answers or lane.name[0] == "send":
+                lane.label = new_label()
+            lane.has_ended = lane.is_open = False
+            self._by_label[lane.label] = lane
+        self._queue.offer(lane)
+
+    def _forget_if_done(self, lane: Lane) -> None:
+        has_stream = lane.is_open and not lane.has_ended
+        # The lane of a stored stream outlasts its own, to know that the next answer needs a new label.
+        is_needed = (has_stream or lane.answers) and not lane.is_closing
+        if lane.unsettled or is_needed or self._lanes.get(lane.name) is not lane:
+            return
+        del self._lanes[lane.name]
+        self._lingering.pop(lane, None)
+        if not lane.has_ended:
+            self._by_label.pop(lane.label, None)
+        if has_stream and self._connection:
+            self._connection.write({"op": "close", "stream": lane.label})
+
+    def _write_next(self, lane: Lane) -> None:
+        letter = lane.waiting.popleft()
+        if letter.receipt.done() or not self._connection or self._connection.ended.is_set():
+            letter.fail(not_connected())
+            if not lane.waiting:
+                self._forget_if_done(lane)
+            return
+        request = {"op": "send", "stream": lane.label, **letter.fields}
+        if lane.answers and lane.answers != lane.label:
+            request["answers"] = lane.answers
+        request["data"] = b2a_base64(letter.content, newline=False).decode()
+        letter.content = b""
+        lane.unsettled += 1
+        self._queue.on_written(lane, letter)
+        self._connection.write(request, partial(self._on_reply, lane, letter))
+
+    def _on_reply(self, lane: Lane, letter: Letter, reply: Line) -> None:
+        self._queue.on_answered(lane, letter)
         if reply["ok"]:
-            self._accepted[label, reply["seq"]] = letter
-        elif reply is DISCONNECTED:
+            lane.is_open = True
+            self._accepted[lane.label, reply["seq"]] = (lane, letter)
+            return
+        lane.unsettled -= 1
+        if reply is DISCONNECTED:
             letter.fail(Failed("disconnected", "unknown"))
         else:
-            if reply["error"] != "bad_request":  # Which leaves the stream as it was.
-                self._forget(label)
             letter.fail(Failed(reply["error"], "not_delivered", reply["hint"]))
-        self._write()
+        if reply["error"] not in MISTAKES:
+            self._end_stream(lane, reply["error"])
+        self._proceed(lane)
+
+    def _end_stream(self, lane: Lane, reason: str) -> None:
+        """What waited for it fails with it. What comes from now on waits for the lane's next stream."""
+        if not lane.has_ended:
+            lane.has_ended = True
+            self._by_label.pop(lane.label, None)
+            while lane.waiting:
+                lane.waiting.popleft().fail(Failed(reason, "not_delivered", "Its stream ended before its turn."))
 
     def _give_up(self) -> None:
+        self._stop_timer()
+        for lane in self._lanes.values():
+            while lane.waiting:
+                lane.waiting.popleft().fail(not_connected())
+        self._lanes.clear()
+        self._by_label.clear()
+        self._lingering.clear()
+        self._queue.clear()
+
+    def _stop_timer(self) -> None:
         if self._patience:
             self._patience.cancel()
             self._patience = None
-        while self._waiting:
-            self._waiting.popleft().fail(Failed("disconnected", "not_delivered", "The router is not connected."))
 
-    def _forget(self, label: str) -> None:
-        if label in self._peers:
-            del self._labels[self._peers.pop(label)]
+
+def peer_of(letter: Letter) -> str:
+    """White space and capitals do not make another address."""
+    return "".join(letter.fields["to"].split()).lower()
+
+
+def not_connected() -> Failed:
+    return Failed("disconnected", "not_delivered", "The router is not connected.")

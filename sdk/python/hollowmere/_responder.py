@@ -1,81 +1,118 @@
 import asyncio
-import math
-from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable
+import time
+from collections import OrderedDict, deque
+from collections.abc import Awaitable, Callable
+from functools import partial
 
-from hollowmere._errors import LOG, Failed
+from hollowmere._answers import Answer, Answers
+from hollowmere._errors import LOG
+from hollowmere._inbox import Inbox
 from hollowmere._message import Message
-from hollowmere._outbox import Receipt
 
-Answer = bytes | str | None
 Handler = Callable[[Message], Answer | Awaitable[Answer]]
+Running = dict[str, asyncio.Future[Answer]]  # The handlers of one call of `run`, by stream.
 
 MAX_IN_HAND = 256
-PAUSES_SECONDS = (0, 0, 5, 30)  # Before each try of an answer to stored mail.
+# How long handlers that do not wait may keep the event loop.
+SLICE_SECONDS = 0.01
 
 
 class Responder:
-    """Runs a handler for each message: those of one stream in turn, and different streams side by side."""
+    """Runs a handler for each message: those of one stream in turn, and streams side by side. Senders take turns."""
 
-    def __init__(self, handler: Handler) -> None:
-        self._handler = handler
-        self._room = asyncio.Semaphore(MAX_IN_HAND)
-        self._turns: dict[tuple[object, str], deque[Message]] = {}
+    def __init__(self, inbox: Inbox, answers: Answers) -> None:
+        self._inbox = inbox
+        self._answers = answers
+        self._turns: OrderedDict[str, deque[str]] = OrderedDict()  # Each sender's lent streams that have no handler.
+        self._in_hand = 0
 
-    async def run(self, messages: AsyncIterator[Message]) -> None:
-        tasks: set[asyncio.Task[None]] = set()
+    async def run(self, handler: Handler) -> None:
+        running: Running = {}
         try:
-            async for message in messages:
-                await self._room.acquire()
-                stream = (message._inbox, message.stream_id)
-                if stream not in self._turns:
-                    self._turns[stream] = deque()
-                    task = asyncio.create_task(self._serve(stream))
-                    tasks.add(task)
-                    task.add_done_callback(tasks.discard)
-                self._turns[stream].append(message)
+            while not self._inbox.is_closed:
+                self._inbox.news.clear()
+                has_more = self._begin_some(handler, running)
+                self._inbox.set_starved(self, not has_more and self._in_hand < MAX_IN_HAND)
+                await (asyncio.sleep(0) if has_more else self._inbox.news.wait())
         finally:
-            for task in tasks:
-                task.cancel()
+            self._stop(running)
+        if self._inbox.error:
+            raise self._inbox.error
 
-    async def _serve(self, stream: tuple[object, str]) -> None:
-        waiting = self._turns[stream]
-        while waiting:
-            message = waiting.popleft()
-            try:
-                if message._inbox.admits(message):
-                    await self._answer(message)
-            except Exception:
-                LOG.exception("A message was not answered, so it and the rest of its stream are not acknowledged")
-                message._inbox.drop(message)
-            self._room.release()
-        del self._turns[stream]
+    def _begin_some(self, handler: Handler, running: Running) -> bool:
+        """True if its time ran out first."""
+        while first := self._inbox.lend_next():
+            self._queue(first)
+        until = time.monotonic() + SLICE_SECONDS
+        while self._in_hand < MAX_IN_HAND and (stream_id := self._next_turn()) is not None:
+            if message := self._inbox.take_lent(stream_id):
+                self._begin(handler, message, running)
+            else:
+                self._inbox.give_back(stream_id)
+            if time.monotonic() > until:
+                return True
+        return False
 
-    async def _answer(self, message: Message) -> None:
-        result = self._handler(message)
-        answer = await result if isinstance(result, Awaitable) else result
-        if answer is not None and message.deadline == math.inf:
-            await insist(message, answer)
-        elif answer is not None:
-            message.reply(answer).add_done_callback(report)
-        message._inbox.ack_soon(message)
+    def _queue(self, message: Message) -> None:
+        self._turns.setdefault(message.sender, deque()).append(message.stream_id)
 
+    def _next_turn(self) -> str | None:
+        sender = next(filter(self._answers.has_room_for, self._turns), None) if self._answers.has_room() else None
+        if sender is None:
+            return None
+        streams = self._turns.pop(sender)
+        if len(streams) > 1:
+            self._turns[sender] = streams
+        return streams.popleft()
 
-async def insist(question: Message, answer: bytes | str) -> None:
-    """A stored question is kept until its answer has a receipt, or its asker cannot be found."""
-    for tries, pause in enumerate(PAUSES_SECONDS, 1):
-        await asyncio.sleep(pause)
+    def _begin(self, handler: Handler, message: Message, running: Running) -> None:
         try:
-            await question._inbox.reply(question, answer, anew=tries > 1)
-            return
-        except Failed as failed:
-            if failed.code == "not_found":
-                LOG.warning("An answer failed: %s", failed)
+            result = handler(message)
+            if isinstance(result, Awaitable):
+                running[message.stream_id] = future = asyncio.ensure_future(result)
+                future.add_done_callback(partial(self._on_done, message, running))
+                self._in_hand += 1
                 return
-            if tries == len(PAUSES_SECONDS) or failed.code in ("disconnected", "too_large"):
+            self._answers.give(message, result)
+        except BaseException as error:
+            leave(message, error)
+            if not isinstance(error, Exception | asyncio.CancelledError):
+                self._inbox.give_back(message.stream_id)
                 raise
+        self._pass_on(message)
+
+    def _on_done(self, message: Message, running: Running, future: asyncio.Future[Answer]) -> None:
+        self._in_hand -= 1
+        self._inbox.news.set()
+        was_stopped = running.pop(message.stream_id, None) is None
+        if was_stopped and future.cancelled() and (message._session.is_mailbox or self._inbox.is_closed):
+            message.again = True  # A live message is never shown twice, so there its sender is told of a failure.
+            self._inbox.give_back(message.stream_id, message)
+            return
+        try:
+            self._answers.give(message, future.result())
+        except BaseException as error:
+            leave(message, error)
+        if was_stopped:
+            self._inbox.give_back(message.stream_id)
+        else:
+            self._pass_on(message)
+
+    def _pass_on(self, finished: Message) -> None:
+        if self._inbox.has_lent(finished.stream_id):
+            self._queue(finished)
+        else:
+            self._inbox.give_back(finished.stream_id)
+
+    def _stop(self, running: Running) -> None:
+        self._inbox.set_starved(self, False)
+        while running:
+            running.popitem()[1].cancel()
+        while self._turns:
+            for stream_id in self._turns.popitem()[1]:
+                self._inbox.give_back(stream_id)
 
 
-def report(receipt: asyncio.Future[Receipt]) -> None:
-    if error := receipt.exception():
-        LOG.warning("An answer failed: %s", error)
+def leave(message: Message, error: BaseException) -> None:
+    LOG.error("A message was not answered, so it and the rest of its stream are not acknowledged", exc_info=error)
+    message._session.drop(message.stream_id, message.seq)

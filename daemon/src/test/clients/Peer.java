@@ -30,7 +30,9 @@ private String open(String name, String keeping) throws IOException {
     if (name.equals("-")) return me.openThrowaway();
     if (keeping.equals("live")) return me.open(name);
     if (keeping.equals("file")) return me.openOneCopyMailbox(name);
-    me.openMailbox(name, keeping);
+    if (keeping.startsWith("drop:")) return me.openDrop(name, keeping.substring("drop:".length()));
+    if (keeping.equals("kept")) me.openMailbox(name);
+    else me.openMailbox(name, keeping);
     return me.drop();
 }
 

@@ -46,9 +46,14 @@ function report(error) {
 }
 
 const [data, name, keeping] = process.argv.slice(2);
-const hosts = keeping === "live" || keeping === "file" ? undefined : keeping;
+const options = {
+  publish: keeping.startsWith("drop:") ? false : undefined,
+  mailbox: keeping === "kept",
+  hosts: ["live", "file", "kept"].includes(keeping) ? undefined : keeping.replace(/^drop:/, ""),
+  oneCopy: keeping === "file",
+};
 try {
-  const me = await open(data, name === "-" ? undefined : name, { hosts, oneCopy: keeping === "file" });
+  const me = await open(data, name === "-" ? undefined : name, options);
   console.log(me.drop ?? me.address);
   for await (const line of createInterface({ input: process.stdin })) await obey(me, line.split(" ")).catch(report);
   await me.close();

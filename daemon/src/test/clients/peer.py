@@ -44,9 +44,14 @@ async def obey(me: hollowmere.Destination, verb: str, *words: str) -> None:
 
 
 async def main(data: str, name: str, keeping: str) -> None:
-    hosts = keeping if keeping not in ("live", "file") else None
-    kept = None if name == "-" else name
-    async with await hollowmere.open(data, kept, hosts=hosts, one_copy=keeping == "file") as me:
+    async with await hollowmere.open(
+        data,
+        None if name == "-" else name,
+        publish=False if keeping.startswith("drop:") else None,
+        mailbox=keeping == "kept",
+        hosts=None if keeping in ("live", "file", "kept") else keeping.removeprefix("drop:"),
+        one_copy=keeping == "file",
+    ) as me:
         print(me.drop or me.address)
         while line := await asyncio.to_thread(sys.stdin.readline):
             try:

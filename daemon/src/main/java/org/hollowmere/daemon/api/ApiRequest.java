@@ -5,9 +5,11 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
@@ -16,6 +18,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.bytes.OwnSlots;
 import org.hollowmere.mail.drop.DropAddress;
+import org.hollowmere.store.wire.Suite;
 
 /** A request's fields, checked as they are taken, and the way to reply to it. */
 record ApiRequest(Map<String, Object> fields, ApiReply reply) {
@@ -38,6 +41,14 @@ record ApiRequest(Map<String, Object> fields, ApiReply reply) {
     boolean flag(String name, boolean otherwise) throws Rejection {
         if (fields.getOrDefault(name, otherwise) instanceof Boolean flag) return flag;
         throw expected(name, "true or false");
+    }
+
+    /** The keys that a secret stands for. No secret gives those of a name, even if it is a copy of their seed. */
+    Seed seed(String name) throws Rejection {
+        String secret = text(name);
+        if (secret.length() != 2 * Seed.SIZE || !secret.chars().allMatch(HexFormat::isHexDigit))
+            throw expected(name, 2 * Seed.SIZE + " random hexadecimal digits");
+        return new Seed(Suite.derive(HexFormat.of().parseHex(secret), "throwaway"));
     }
 
     OwnSlots slot() throws Rejection {

@@ -173,6 +173,10 @@ final class ApiSession {
         String name = request.has("name") ? name(request) : null;
         if (mailbox && name == null) throw Rejection.badRequest("A mailbox needs a name.");
 
+        if (name != null && request.has("secret"))
+            throw Rejection.badRequest("An \"open\" has \"name\" or \"secret\", and not both.");
+        Seed throwaway = request.has("secret") ? request.seed("secret") : Seed.generate(new SecureRandom());
+
         OwnSlots slot = request.slot();
         if (slot.shared() && mailbox) {
             throw Rejection.badRequest(
@@ -189,7 +193,7 @@ final class ApiSession {
                 request.reply(), services.loop().whileOnline(), this::whyLate, this::releaseDestination);
         pendingOpen = attempt;
         if (name == null) {
-            bindDirect(attempt, new SiteKeys(Seed.generate(new SecureRandom()), null), publish, slot);
+            bindDirect(attempt, new SiteKeys(throwaway, null), publish, slot);
         } else if (mailbox) {
             openMailbox(
                     name,

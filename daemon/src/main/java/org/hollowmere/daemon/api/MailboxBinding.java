@@ -15,6 +15,7 @@ import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.mail.Mailbox;
 import org.hollowmere.mail.MailboxCursor;
@@ -26,7 +27,7 @@ import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.hosts.HostedDrop;
 import org.hollowmere.mail.send.Outbox;
-import org.hollowmere.node.Reactor;
+import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that reads a mailbox, and may send from it. The mailbox outlives it. */
@@ -55,6 +56,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
     private final Runnable hangUp;
     private final BooleanSupplier hasInputEnded;
     private final MailboxCursor cursor;
+    private final NetworkTime clock;
     /** Set while the router has no memory for the next message. */
     private final Timer retry;
     /** How many more bytes the reader will take. The last read may overdraw it. */
@@ -67,7 +69,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
             Mailbox mailbox,
             Outbox outbox,
             long credit,
-            Reactor loop,
+            RouterLoop loop,
             PendingOpen pendingOpen,
             LabelledStreams labelledStreams,
             OutputQueue outputQueue,
@@ -81,6 +83,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
         this.outputQueue = outputQueue;
         this.hangUp = hangUp;
         this.credit = credit;
+        clock = loop.router().clock();
         cursor = mailbox.attach(this);
         retry = loop.timer(cursor::proceed);
         if (mailbox.destination().isReady()) onReady();
@@ -182,6 +185,8 @@ final class MailboxBinding implements DestinationBinding, Reader {
         if (answers != null) line.put("answers", answers);
         if (origin.replyTo != null) line.put("reply_to", origin.replyTo);
         if (posting.followsGap()) line.put("gap", true);
+        if (posting.sentAt() > 0 && clock.isSynchronised())
+            line.put("age", Math.max(0, clock.now() - posting.sentAt()));
         boolean taken = outputQueue.addStoredMessage(line, stored.data(), () -> {
             putBack.run();
             retry.after(RETRY_MILLIS);

@@ -106,7 +106,7 @@ class MailboxBindingTest {
                 0,
                 new Address(new byte[Address.SIZE]),
                 new byte[0],
-                new StoredMessage.Posting("in-0000000000000001", new byte[0], false, null, false));
+                new StoredMessage.Posting("in-0000000000000001", new byte[0], false, null, false, 0));
 
         int shown = 0;
         while (shown < 10_000

@@ -1,16 +1,26 @@
 package org.hollowmere.daemon.libraries;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
+import java.io.BufferedReader;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
+import org.hollowmere.client.Json;
+import org.hollowmere.client.Refusal;
+import org.hollowmere.client.SocketPath;
+import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.mail.drop.DropAddress;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -27,12 +37,9 @@ class LibrariesIT {
     private static final int ASKERS = 9;
     private static final int BOTS = 10;
 
-    @TempDir
-    static Path project;
-
     @BeforeAll
     static void install() throws Exception {
-        Library.installPackages(project);
+        Library.installed();
     }
 
     @ParameterizedTest
@@ -97,8 +104,7 @@ class LibrariesIT {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"PYTHON", "NODE"})
+    @ForHandlers
     void aHandlersErrorLeavesItsMessageAndThoseBehindItInTheMailbox(Library library) throws Exception {
         String address;
         try (Peer bot = start(library, BOTS, "unlucky", "file").tell("serve");
@@ -114,8 +120,7 @@ class LibrariesIT {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"PYTHON", "NODE"})
+    @ForHandlers
     void bothEndsGoOnAfterTheirRoutersAreKilled(Library library) throws Exception {
         try (Peer bot = start(library, BOTS, "lasting", "live").tell("serve");
                 Peer asker = start(library, ASKERS, "-", "live")) {
@@ -132,8 +137,7 @@ class LibrariesIT {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"PYTHON", "NODE"})
+    @ForHandlers
     void aMessageThatWasUnderWayWhenItsRouterDiedIsUnknown(Library library) throws Exception {
         try (Client silent = NETWORK.connect(BOTS);
                 Peer sender = start(library, ASKERS, "-", "live")) {
@@ -145,8 +149,7 @@ class LibrariesIT {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"PYTHON", "NODE"})
+    @ForHandlers
     void anAnswerOnAStreamWhoseAskerHasDiedGoesAgainThroughItsDrop(Library library) throws Exception {
         String token = Files.readString(NETWORK.mailHosts().token()).strip();
         String address;
@@ -174,6 +177,63 @@ class LibrariesIT {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aMailboxThatIsReachedOnlyByItsDropStaysSoWhenItIsOpenedAgain(Library library) throws Exception {
+        String token = Files.readString(NETWORK.mailHosts().token()).strip();
+        String drop = leaveMailbox(library, "unseen", "drop:" + token);
+        for (String keeping : List.of("kept", token))
+            assertThat(leaveMailbox(library, "unseen", keeping)).isEqualTo(drop);
+
+        try (Client asker = NETWORK.connect(ASKERS)) {
+            String address = DropAddress.parse(drop).owner().revealText();
+            assertThatThrownBy(() -> asker.lookup(address)).isInstanceOf(Refusal.class);
+        }
+    }
+
+    @ForHandlers
+    void aThrowawaysKeyStillCountsAfterItsRouterHasRestarted(Library library) throws Exception {
+        try (Client reader = NETWORK.connect(BOTS);
+                Peer sender = library.startPuppet(NETWORK.data(ASKERS), "-", "live")) {
+            String to = reader.openOneCopyMailbox("keyed-" + library);
+            String from = sender.line();
+            assertThat(sender.tell("keyed " + to + " first").line()).isEqualTo("first held");
+            NETWORK.restart(ASKERS);
+            sender.tell("keyed " + to + " first; keyed " + to + " second");
+            assertThat(sender.lines(2)).containsExactly("first held", "second held");
+
+            for (String text : List.of("first", "second")) {
+                Event.Message message = nextMessage(reader);
+                assertThat(message.data()).asString().isEqualTo(text);
+                assertThat(message.from()).isEqualTo(from);
+            }
+        }
+    }
+
+    @Test
+    void aStoredMessageHasItsAge() throws Exception {
+        long before = System.currentTimeMillis();
+        try (Client sender = NETWORK.connect(ASKERS)) {
+            sender.openThrowaway();
+            Client.await(sender.send("note", leaveMailbox(Library.JAVA, "aged", "file"), new byte[1]));
+            assertThat(sender.next()).isInstanceOf(Event.Delivered.class);
+        }
+        Thread.sleep(2 * NetworkTime.MAX_ERROR_MILLIS);
+        try (var socket = SocketPath.use(NETWORK.data(BOTS).resolve("api.sock"), SocketChannel::open)) {
+            socket.write(ByteBuffer.wrap(
+                    Json.line(Json.object("id", 0, "op", "open", "name", "aged-JAVA", "mailbox", true))));
+            String line = new BufferedReader(Channels.newReader(socket, StandardCharsets.UTF_8))
+                    .lines()
+                    .filter(it -> it.contains("\"message\""))
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(Long.parseLong(line.replaceFirst(".*\"age\":(\\d+).*", "$1")))
+                    .isBetween(
+                            NetworkTime.MAX_ERROR_MILLIS,
+                            System.currentTimeMillis() - before + NetworkTime.MAX_ERROR_MILLIS);
+        }
+    }
+
     @Test
     void theGuidesProgramsRunFromAGitUrl(@TempDir Path repository, @TempDir Path other) throws Exception {
         Library.run(repository, "git", "init", "-q");
@@ -197,6 +257,14 @@ class LibrariesIT {
         }
     }
 
+    private static Event.Message nextMessage(Client reader) throws Exception {
+        while (true) {
+            Event event = reader.poll(Run.TIMEOUT);
+            assertThat(event).isNotNull();
+            if (event instanceof Event.Message message) return message;
+        }
+    }
+
     private static String leaveMailbox(Library library, String name, String keeping) throws Exception {
         try (Peer owner = start(library, BOTS, name, keeping)) {
             String address = owner.line();
@@ -205,8 +273,8 @@ class LibrariesIT {
         }
     }
 
-    private static Peer start(Library library, int router, String name, String keeping) throws IOException {
-        return library.start(project, NETWORK.data(router), name.equals("-") ? name : name + "-" + library, keeping);
+    private static Peer start(Library library, int router, String name, String keeping) throws Exception {
+        return library.startPeer(NETWORK.data(router), name.equals("-") ? name : name + "-" + library, keeping);
     }
 
     private static Library nextAfter(Library library) {

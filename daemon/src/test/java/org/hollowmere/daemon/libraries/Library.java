@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.hollowmere.daemon.fixture.Run;
+import org.jspecify.annotations.Nullable;
 
 /** A language's client of the application socket, and how a project outside the checkout installs and runs it. */
 enum Library {
@@ -15,19 +16,27 @@ enum Library {
 
     static final Path HOME = Path.of(System.getProperty("hollowmere.home"));
 
+    private static final List<String> PROGRAMS = List.of("peer.py", "peer.mjs", "Peer.java", "puppet.py", "puppet.mjs");
+
+    private static @Nullable Path installed;
+
     private final String peer;
 
     Library(String peer) {
         this.peer = peer;
     }
 
-    /** From an archive, as one would get it from a registry. */
-    static void installPackages(Path project) throws Exception {
+    /** A project with the packages, each from an archive as one would get it from a registry, and the programs. */
+    static synchronized Path installed() throws Exception {
+        if (installed != null) return installed;
+        Path project = Files.createTempDirectory(HOME.resolve("daemon/target"), "libraries");
         run(project, "python3", "-m", "pip", "wheel", "--no-index", HOME.resolve("sdk/python"));
         run(project, "npm", "pack", "--offline", HOME.resolve("sdk/node"));
         install(project, "hollowmere-0.1.0-py3-none-any.whl", "./hollowmere-0.1.0.tgz");
-        for (Library each : values())
-            Files.copy(HOME.resolve("daemon/src/test/clients").resolve(each.peer), project.resolve(each.peer));
+        for (String program : PROGRAMS)
+            Files.copy(HOME.resolve("daemon/src/test/clients").resolve(program), project.resolve(program));
+        installed = project;
+        return project;
     }
 
     static void install(Path project, String forPip, String forNpm) throws Exception {
@@ -43,9 +52,17 @@ enum Library {
         }
     }
 
-    /** {@code keeping} is "live", "file" or a token. The name "-" is a throwaway. */
-    Peer start(Path project, Path data, String name, String keeping) throws IOException {
-        return start(project.resolve(peer), data.toString(), name, keeping);
+    /**
+     * {@code keeping} is "live", "file", a token, "drop:" and a token for an unpublished mailbox, or "kept" for one that exists.
+     * The name "-" is a throwaway.
+     */
+    Peer startPeer(Path data, String name, String keeping) throws Exception {
+        return start(installed().resolve(peer), data.toString(), name, keeping);
+    }
+
+    /** Only for Python and Node. */
+    Peer startPuppet(Path data, String name, String keeping) throws Exception {
+        return start(installed().resolve(peer.replace("peer", "puppet")), data.toString(), name, keeping);
     }
 
     Peer start(Path program, String... arguments) throws IOException {

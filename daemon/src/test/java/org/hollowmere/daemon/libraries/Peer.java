@@ -18,6 +18,7 @@ final class Peer implements AutoCloseable {
     private final Path out = Files.createTempFile("peer", ".out");
     private final Path err = Files.createTempFile("peer", ".err");
     private final Process process;
+    private List<String> known = List.of();
     private int linesRead;
 
     Peer(List<String> command) throws IOException {
@@ -41,15 +42,24 @@ final class Peer implements AutoCloseable {
     }
 
     String line() throws Exception {
-        Run.await("a line", () -> !process.isAlive() || finishedLines().size() > linesRead);
-        assertThat(finishedLines()).as(Files.readString(err)).hasSizeGreaterThan(linesRead);
-        return finishedLines().get(linesRead++);
+        if (linesRead == known.size()) {
+            Run.await("a line", () -> !process.isAlive() || allLines().size() > linesRead);
+            known = allLines();
+            assertThat(known).as(Files.readString(err)).hasSizeGreaterThan(linesRead);
+        }
+        return known.get(linesRead++);
     }
 
     List<String> lines(int count) throws Exception {
         var lines = new ArrayList<String>();
         while (lines.size() < count) lines.add(line());
         return lines;
+    }
+
+    /** All that it has printed, whether read or not. */
+    List<String> allLines() throws IOException {
+        String text = Files.readString(out);
+        return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList();
     }
 
     void awaitComplaint(String text) throws Exception {
@@ -68,10 +78,5 @@ final class Peer implements AutoCloseable {
         process.destroyForcibly().onExit().join();
         Files.delete(out);
         Files.delete(err);
-    }
-
-    private List<String> finishedLines() throws IOException {
-        String text = Files.readString(out);
-        return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList();
     }
 }

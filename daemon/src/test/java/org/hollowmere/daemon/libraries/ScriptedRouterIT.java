@@ -22,14 +22,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(300)
 class ScriptedRouterIT {
     @TempDir
-    static Path project;
-
-    @TempDir
     Path folder;
 
     @BeforeAll
     static void install() throws Exception {
-        Library.installPackages(project);
+        Library.installed();
     }
 
     @ParameterizedTest
@@ -38,7 +35,7 @@ class ScriptedRouterIT {
         Path data = Files.createDirectory(folder.resolve("a long name ".repeat(12)));
         try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             SocketPath.use(data.resolve("api.sock"), server::bind);
-            try (Peer reader = library.start(project, data, "name", "live").tell("read 1");
+            try (Peer reader = library.startPeer(data, "name", "live").tell("read 1");
                     SocketChannel router = server.accept()) {
                 var requests = new BufferedReader(Channels.newReader(router, UTF_8));
                 write(router, reply(requests.readLine(), "\"address\":\"me\",\"new\":\"é\u2028\""));
@@ -58,18 +55,17 @@ class ScriptedRouterIT {
     @ParameterizedTest
     @EnumSource
     void aRouterThatIsNotRunningIsReportedAtOnce(Library library) throws Exception {
-        try (Peer peer = library.start(project, folder, "name", "live")) {
+        try (Peer peer = library.startPeer(folder, "name", "live")) {
             assertThat(peer.line()).isEqualTo("error disconnected");
             peer.finish();
         }
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"PYTHON", "NODE"})
+    @ForHandlers
     void aRequestThatFailsHasItsOutcomeThoughItsStreamEndsInTheSameRead(Library library) throws Exception {
         try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             SocketPath.use(folder.resolve("api.sock"), server::bind);
-            try (Peer asker = library.start(project, folder, "-", "live").tell("ask them 1");
+            try (Peer asker = library.startPeer(folder, "-", "live").tell("ask them 1");
                     SocketChannel router = server.accept()) {
                 var requests = new BufferedReader(Channels.newReader(router, UTF_8));
                 write(router, reply(requests.readLine(), "\"address\":\"me\""));

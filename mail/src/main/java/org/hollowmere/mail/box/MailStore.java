@@ -454,7 +454,8 @@ public final class MailStore implements AutoCloseable {
                 letter.header(),
                 letter.position().isInDrop(),
                 letter.label(),
-                it.followsGap());
+                it.followsGap(),
+                letter.sentAt());
         return new Shown(
                 new StoredMessage(
                         it.label(), it.name().seq(), letter.from(), it.part().data(), posting),

@@ -17,13 +17,15 @@ public record StoredMessage(
      * @param header that of its stream, which says where answers go and what it answers
      * @param asked the label that a reader chose for its stream, also if it is shown under another
      * @param followsGap whether the stream's messages before it have expired unread, or are lost
+     * @param sentAt by the network's time, or 0 if that is not known
      */
     public record Posting(
             String streamId,
             byte[] header,
             boolean isInDrop,
             @Nullable Object asked,
-            boolean followsGap) {}
+            boolean followsGap,
+            long sentAt) {}
 
     public StoredMessage(Object label, long seq, Address from, byte[] data) {
         this(label, seq, from, data, null);

@@ -1,0 +1,121 @@
+"""A program whose every call runs in the background, for the tests of handlers and requests. puppet.mjs is the same.
+
+Its arguments are the router's folder, its name or "-", and "live", "file" or a token. Each line of input is a command.
+"""
+
+import asyncio
+import contextlib
+import sys
+import time
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import hollowmere
+
+
+def title(message: hollowmere.Message) -> str:
+    return message.text.strip() + " again" * message.again
+
+
+class Puppet:
+    def __init__(self, me: hollowmere.Destination) -> None:
+        self.me = me
+        self.released = asyncio.Event()
+        self.latest: dict[str, asyncio.Task[None]] = {}
+        self.tasks: set[asyncio.Task[None]] = set()
+
+    async def send(self, to: str, text: str, size: str = "0") -> None:
+        await self.report(text, self.me.send(to, text.ljust(int(size))))
+
+    async def keyed(self, to: str, text: str) -> None:
+        await self.report(text, self.me.send(to, text, key=text))
+
+    async def request(self, to: str, text: str, seconds: str) -> None:
+        try:
+            print("got", title(await self.me.request(to, text, timeout=float(seconds))))
+        except hollowmere.HollowmereError as error:
+            print(text, "failed", error.code)
+
+    async def pester(self, to: str) -> None:
+        while True:
+            with contextlib.suppress(hollowmere.HollowmereError):
+                await self.me.request(to, "question", timeout=0)
+
+    async def read(self) -> None:
+        async for message in self.me:
+            print("got", title(message))
+            message.ack().add_done_callback(lambda counted: counted.exception())
+
+    async def serve(self) -> None:
+        await self.me.on_request(self.handle)
+
+    def handle(self, message: hollowmere.Message) -> str | bytes | None | Awaitable[str]:
+        """The first word of a message says what to do."""
+        print("handling", title(message))
+        match message.text.split("-")[0]:
+            case "wait":
+                return self.wait(message)
+            case "raise":
+                raise ValueError("asked to")
+            case "abort":
+                return self.abort()
+            case "note":
+                return None
+            case "big":
+                return bytes(1_000_000)
+        return message.text.upper()
+
+    async def wait(self, message: hollowmere.Message) -> str:
+        await self.released.wait()
+        return message.text.upper()
+
+    async def abort(self) -> str:
+        raise asyncio.CancelledError
+
+    async def release(self) -> None:
+        self.released.set()
+
+    async def cancel(self, command: str, seconds: str = "0") -> None:
+        asyncio.get_running_loop().call_later(float(seconds), self.latest[command].cancel)
+        await asyncio.wait([self.latest[command]])
+        print("cancelled")
+
+    async def freeze(self, seconds: str) -> None:
+        print("frozen")
+        time.sleep(float(seconds))
+
+    async def hurry(self) -> None:
+        """From now on the library's pauses take a thousandth of their time."""
+        loop: Any = asyncio.get_running_loop()
+        call_later: Callable[..., asyncio.TimerHandle] = loop.call_later
+        loop.call_later = lambda delay, *rest, **more: call_later(delay / 1000, *rest, **more)
+
+    async def settle(self) -> None:
+        """Asks for the status until it is ready. Each reply is read behind all that the router wrote before it."""
+        while not (await self.me.call("status"))["ready"]:
+            pass
+
+    async def address(self) -> None:
+        print(self.me.address)
+
+    async def report(self, text: str, receipt: Awaitable[hollowmere.Receipt]) -> None:
+        try:
+            print(text, (await receipt).kind)
+        except hollowmere.Failed as failed:
+            print(text, "failed", failed.outcome, failed.code)
+
+
+async def main(data: str, name: str, keeping: str) -> None:
+    hosts = keeping if keeping not in ("live", "file") else None
+    kept = None if name == "-" else name
+    async with await hollowmere.open(data, kept, hosts=hosts, one_copy=keeping == "file") as me:
+        print(me.address)
+        puppet = Puppet(me)
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            for command, *words in map(str.split, line.split(";")):
+                puppet.latest[command] = task = asyncio.create_task(getattr(puppet, command)(*words))
+                puppet.tasks.add(task)
+                task.add_done_callback(puppet.tasks.discard)
+
+
+asyncio.run(main(*sys.argv[1:]))

@@ -1,0 +1,102 @@
+import { DISCONNECTED } from "./connection.js";
+import { Failed, HollowmereError, warn } from "./errors.js";
+import { Letter } from "./letter.js";
+
+/** @import { Connection, Line } from "./connection.js" */
+/** @import { Message } from "./message.js" */
+/** @import { Outbox } from "./outbox.js" */
+
+// By then the sender of a dropped message has given up on its stream.
+const STREAM_ENDS_MILLIS = 120_000;
+const ACK_AGAIN_MILLIS = 5_000;
+const PASSING_ACK_ERRORS = ["no_capacity", "mailbox_unavailable", "storage"];
+
+/** Acknowledges and answers the messages of one connection. No ack of its passes a message that was dropped. */
+export class Session {
+  #outbox;
+  /** @type {Map<string, {from: number, until: number}>} */ #dropped = new Map();
+  /** @type {Map<string, number>} */ #unacked = new Map();
+  /** @type {Map<string, number>} */ #refusedAcks = new Map();
+
+  /** @param {Connection} connection @param {Outbox} outbox @param {boolean} isMailbox */
+  constructor(connection, outbox, isMailbox) {
+    this.connection = connection;
+    this.isMailbox = isMailbox;
+    this.#outbox = outbox;
+  }
+
+  /** @param {Message} message */
+  admits({ streamId, seq, deadline }) {
+    if (deadline <= Date.now()) this.drop(streamId, seq);
+    return !this.#isDropped(streamId, seq) && !this.connection.hasEnded;
+  }
+
+  /**
+   * The rest of the stream goes with that message, since an ack covers all earlier ones.
+   * @param {string} streamId @param {number} seq
+   */
+  drop(streamId, seq) {
+    const now = performance.now();
+    for (const [stream, { until }] of this.#dropped) {
+      if (until >= now) break;
+      this.#dropped.delete(stream);
+    }
+    if (this.#isDropped(streamId, seq)) return;
+    this.#dropped.set(streamId, { from: seq, until: this.isMailbox ? Infinity : now + STREAM_ENDS_MILLIS });
+  }
+
+  /** @param {Message} message @returns {Promise<unknown>} */
+  ack({ streamId, seq }) {
+    return this.#isDropped(streamId, seq)
+      ? Promise.reject(new HollowmereError("timeout", "A message of that stream came too late."))
+      : this.connection.call({ op: "ack", stream: streamId, seq });
+  }
+
+  /**
+   * For a message that nobody waits on. One ack then covers all of its stream from this turn of the loop.
+   * @param {string} streamId @param {number} seq
+   */
+  ackSoon(streamId, seq) {
+    if (this.#unacked.size === 0) process.nextTick(() => this.writeAcks());
+    this.#unacked.set(streamId, Math.max(seq, this.#unacked.get(streamId) ?? seq));
+  }
+
+  writeAcks() {
+    for (const [stream, seq] of this.#unacked) {
+      this.connection.write({ op: "ack", stream, seq }, (reply) => this.#onAck(stream, seq, reply));
+    }
+    this.#unacked.clear();
+  }
+
+  /** @param {string} stream @param {string} peer @param {Uint8Array | string} data */
+  reply(stream, peer, data, anew = false) {
+    const letter = new Letter(data, {});
+    if (this.connection.hasEnded) {
+      letter.fail(new Failed("disconnected", "not_delivered", "Its stream ended with the connection."));
+    } else {
+      this.#outbox.reply(stream, peer, letter, this.isMailbox, anew);
+    }
+    return letter.receipt;
+  }
+
+  /** @param {string} streamId @param {number} seq @param {Line} reply */
+  #onAck(streamId, seq, reply) {
+    if (reply.ok || reply === DISCONNECTED) return;
+    if (!PASSING_ACK_ERRORS.includes(reply.error)) return warn(`An ack failed: ${reply.hint}`);
+    if (this.#refusedAcks.size === 0) {
+      warn(`An ack failed, and is tried again: ${reply.hint}`);
+      setTimeout(() => this.#ackAgain(), ACK_AGAIN_MILLIS).unref();
+    }
+    this.#refusedAcks.set(streamId, Math.max(seq, this.#refusedAcks.get(streamId) ?? seq));
+  }
+
+  #ackAgain() {
+    for (const [streamId, seq] of this.#refusedAcks) this.ackSoon(streamId, seq);
+    this.#refusedAcks.clear();
+  }
+
+  /** @param {string} streamId @param {number} seq */
+  #isDropped(streamId, seq) {
+    return seq >= (this.#dropped.get(streamId)?.from ?? Infinity);
+  }
+}

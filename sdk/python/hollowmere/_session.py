@@ -1,0 +1,86 @@
+import asyncio
+import math
+import time
+from collections import OrderedDict
+from functools import partial
+
+from hollowmere._connection import DISCONNECTED, Connection, Line
+from hollowmere._errors import LOG, Failed, HollowmereError
+from hollowmere._letter import Letter, Receipt
+from hollowmere._message import Message
+from hollowmere._outbox import Outbox
+
+# By then the sender of a dropped message has given up on its stream.
+STREAM_ENDS_SECONDS = 120
+ACK_AGAIN_SECONDS = 5
+PASSING_ACK_ERRORS = {"no_capacity", "mailbox_unavailable", "storage"}
+
+
+class Session:
+    """Acknowledges and answers the messages of one connection. No ack of its passes a message that was dropped."""
+
+    def __init__(self, connection: Connection, outbox: Outbox, is_mailbox: bool) -> None:
+        self.connection = connection
+        self.is_mailbox = is_mailbox
+        self._outbox = outbox
+        self._dropped: OrderedDict[str, tuple[int, float]] = OrderedDict()  # From which seq, and until when.
+        self._unacked: dict[str, int] = {}
+        self._refused_acks: dict[str, int] = {}
+
+    def admits(self, message: Message) -> bool:
+        if message.deadline <= time.time():
+            self.drop(message.stream_id, message.seq)
+        return not self._is_dropped(message.stream_id, message.seq) and not self.connection.ended.is_set()
+
+    def drop(self, stream_id: str, seq: int) -> None:
+        """The rest of the stream goes with that message, since an ack covers all earlier ones."""
+        now = time.monotonic()
+        while self._dropped and next(iter(self._dropped.values()))[1] < now:
+            self._dropped.popitem(last=False)
+        if not self._is_dropped(stream_id, seq):
+            self._dropped[stream_id] = (seq, math.inf if self.is_mailbox else now + STREAM_ENDS_SECONDS)
+
+    def ack(self, message: Message) -> asyncio.Future[Line]:
+        if not self._is_dropped(message.stream_id, message.seq):
+            return self.connection.call({"op": "ack", "stream": message.stream_id, "seq": message.seq})
+        refused: asyncio.Future[Line] = self.connection.loop.create_future()
+        refused.set_exception(HollowmereError("timeout", "A message of that stream came too late."))
+        return refused
+
+    def ack_soon(self, stream_id: str, seq: int) -> None:
+        """For a message that nobody waits on. One ack then covers all of its stream from this turn of the loop."""
+        if not self._unacked:
+            self.connection.loop.call_soon(self.write_acks)
+        self._unacked[stream_id] = max(seq, self._unacked.get(stream_id, seq))
+
+    def write_acks(self) -> None:
+        unacked, self._unacked = self._unacked, {}
+        for stream_id, seq in unacked.items():
+            self.connection.write({"op": "ack", "stream": stream_id, "seq": seq}, partial(self._on_ack, stream_id, seq))
+
+    def reply(self, stream: str, peer: str, data: bytes | str, anew: bool = False) -> asyncio.Future[Receipt]:
+        letter = Letter(data, {})
+        if self.connection.ended.is_set():
+            letter.fail(Failed("disconnected", "not_delivered", "Its stream ended with the connection."))
+        else:
+            self._outbox.reply(stream, peer, letter, self.is_mailbox, anew)
+        return letter.receipt
+
+    def _on_ack(self, stream_id: str, seq: int, reply: Line) -> None:
+        if reply["ok"] or reply is DISCONNECTED:
+            return
+        if reply["error"] not in PASSING_ACK_ERRORS:
+            LOG.warning("An ack failed: %s", reply["hint"])
+            return
+        if not self._refused_acks:
+            LOG.warning("An ack failed, and is tried again: %s", reply["hint"])
+            self.connection.loop.call_later(ACK_AGAIN_SECONDS, self._ack_again)
+        self._refused_acks[stream_id] = max(seq, self._refused_acks.get(stream_id, seq))
+
+    def _ack_again(self) -> None:
+        for stream_id, seq in self._refused_acks.items():
+            self.ack_soon(stream_id, seq)
+        self._refused_acks.clear()
+
+    def _is_dropped(self, stream_id: str, seq: int) -> bool:
+        return stream_id in self._dropped and seq >= self._dropped[stream_id][0]
