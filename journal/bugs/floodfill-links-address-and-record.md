@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: FloodfillRecordsTest (one is expected to fail), scenarios/regressions/holders-among-replicas.json
+    Test: FloodfillRecordsTest and OpenBugsTest (one of each is expected to fail), scenarios/regressions/holders-among-replicas.json
     Found by: a model that saw both in floodfills' memory at 4498513b, and another that looked for the link
 
 A router now sends no key to a floodfill that it knows to have its address. It [remembers them over a restart](#pairs-after-restarts). The bug stays open for [a router that must dial a floodfill which still keeps its last record](#what-is-left).

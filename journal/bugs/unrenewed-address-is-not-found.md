@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: FalseDenialTest.norIfThatMinuteSpansMidnight, for the part that is cured. None for the rest
+    Test: FalseDenialTest.norIfThatMinuteSpansMidnight, for the part that is cured. OpenBugsTest (expected to fail) for the rest
     Found by: `sim --explore --unlisted --seed 950071` at 363b3795
 
 A record is fresh for 24 s. Floodfills keep it for 60 s, and meanwhile say *lapsed*, so that a sender waits for an owner that is only late. After that they say `not_found`, though the owner may be running and trying.

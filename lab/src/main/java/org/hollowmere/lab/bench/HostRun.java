@@ -19,6 +19,9 @@ import org.hollowmere.lab.history.History;
 import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.history.Inspector;
 import org.hollowmere.lab.history.Kind;
+import org.hollowmere.lab.history.UnlistedKeys;
+import org.hollowmere.lab.scenario.Line;
+import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.text.Problem;
@@ -31,6 +34,7 @@ final class HostRun {
     private final Launcher launcher;
     private final Crypto crypto = new SodiumCrypto();
     private final List<Address> addresses;
+    private final UnlistedKeys unlistedKeys;
 
     HostRun(Share share, List<String> jvmOptions) {
         this.share = share;
@@ -39,6 +43,12 @@ final class HostRun {
                 .mapToObj(
                         destination -> share.plan().destinationKeys(destination).address(crypto))
                 .toList();
+        Plan plan = share.plan();
+        List<UnlistedKeys.Owner> unlisted = IntStream.range(0, plan.destinationCount())
+                .mapToObj(destination -> new UnlistedKeys.Owner(destination, plan.hostOf(destination)))
+                .filter(owner -> plan.routers().get(owner.router()).line().role() != Line.Role.RELAY)
+                .toList();
+        unlistedKeys = UnlistedKeys.of(unlisted, addresses, share.startAt(), share.trafficAt() + plan.end(), crypto);
     }
 
     /** Removes an earlier run's files, and does the slow setup before the clock starts. */
@@ -54,6 +64,7 @@ final class HostRun {
     Set<Integer> play(boolean resuming) throws IOException, InterruptedException, Problem {
         boolean disksLost = Files.notExists(share.scratch());
         PrivateFiles.createDirectories(share.scratch());
+        unlistedKeys.write(share.unlistedKeys());
         var conditions = new NetworkConditions(share, addresses);
         SharedScenarioState sharedState = conditions.sharedState();
         sharedState.set(SharedScenarioState.Setting.TRACED_PAIR_IN, share.tracedPairIn());

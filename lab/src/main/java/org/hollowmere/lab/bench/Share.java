@@ -64,6 +64,11 @@ record Share(
         return scratch().resolve("board");
     }
 
+    /** Beside {@link #sharedState}, where router processes look for it. */
+    Path unlistedKeys() {
+        return scratch().resolve(BenchHarness.UNLISTED_KEYS);
+    }
+
     Path home(int router) {
         return scratch().resolve(String.valueOf(router));
     }

@@ -9,6 +9,11 @@ import org.hollowmere.lab.history.Table;
 
 /** Promise 5: under overload, routers refuse tunnel builds explicitly rather than accept and drop. */
 final class AdmissionCheck {
+    private enum Excuse {
+        HOSTILE,
+        FROZEN
+    }
+
     private AdmissionCheck() {}
 
     static void check(Events network, Timeline timeline, Findings findings) {
@@ -17,7 +22,10 @@ final class AdmissionCheck {
 
         Table drops = network.of(Kind.DROPPED_IN_RESERVATION);
         for (int row = 0; row < drops.size(); row++) {
-            if (timeline.isHostile(drops.who(row), drops.time(row))) continue;
+            if (timeline.isHostile(drops.who(row), drops.time(row))) {
+                findings.excuse(Promise.ADMISSION, Excuse.HOSTILE);
+                continue;
+            }
             String story = "At %s, router %d discarded a cell within a reservation, though its next link worked."
                     .formatted(at(drops.time(row)), drops.who(row));
             findings.violate(Promise.ADMISSION, drops.time(row), story);
@@ -28,7 +36,11 @@ final class AdmissionCheck {
             int router = unanswered.who(row);
             long asked = unanswered.time(row);
             long due = asked + Recorder.ANSWER_WITHIN_MS;
-            if (timeline.isHostile(router, due) || timeline.wasPaused(router, asked, due)) continue;
+            boolean hostile = timeline.isHostile(router, due);
+            if (hostile || timeline.wasPaused(router, asked, due)) {
+                findings.excuse(Promise.ADMISSION, hostile ? Excuse.HOSTILE : Excuse.FROZEN);
+                continue;
+            }
             String story = "At %s, a neighbour within its quota asked router %d for a tunnel, and got no answer."
                     .formatted(at(asked), router);
             findings.violate(Promise.ADMISSION, asked, story);

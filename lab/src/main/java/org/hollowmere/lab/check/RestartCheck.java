@@ -8,6 +8,7 @@ import java.util.List;
 import org.hollowmere.lab.history.Events;
 import org.hollowmere.lab.history.Kind;
 import org.hollowmere.lab.history.Table;
+import org.jspecify.annotations.Nullable;
 
 /** Promise 4: a destination whose router restarts is reachable within 45 s, if half the network is up. */
 public final class RestartCheck {
@@ -15,6 +16,12 @@ public final class RestartCheck {
 
     /** How long a destination on {@code router} took to be reached; {@link Timeline#NEVER} if it was not. */
     public record Restart(int router, int destination, long at, long tookMillis) {}
+
+    private enum Excuse {
+        RUN_ENDED,
+        DISTURBED_AGAIN,
+        UNDER_HALF_UP
+    }
 
     private RestartCheck() {}
 
@@ -27,7 +34,11 @@ public final class RestartCheck {
             for (int row = starts.start(router), last = starts.start(router + 1); row < last; row++) {
                 long t = starts.time(row);
                 if (!starts.is(row, Kind.STARTED.column("restart"))) continue;
-                if (!hadItsChance(router, t, timeline, networkSize)) continue;
+                Excuse excuse = excuse(router, t, timeline, networkSize);
+                if (excuse != null) {
+                    findings.excuse(Promise.RESTART, excuse);
+                    continue;
+                }
                 long reachedAt = network.of(Kind.PROBED).next(destination, t);
                 times.add(new Restart(router, destination, t, reachedAt == NEVER ? NEVER : reachedAt - t));
                 if (reachedAt <= t + LIMIT_MS) continue;
@@ -47,10 +58,13 @@ public final class RestartCheck {
         return times;
     }
 
-    private static boolean hadItsChance(int router, long start, Timeline timeline, int networkSize) {
+    private static @Nullable Excuse excuse(int router, long start, Timeline timeline, int networkSize) {
         long deadline = start + LIMIT_MS;
-        if (deadline > timeline.end() || timeline.isDisturbed(router, start, deadline)) return false;
-        for (long t = start + 1000; t <= deadline; t += 1000) if (2 * timeline.upAt(t) < networkSize) return false;
-        return true;
+        if (deadline > timeline.end()) return Excuse.RUN_ENDED;
+        if (timeline.isDisturbed(router, start, deadline)) return Excuse.DISTURBED_AGAIN;
+        for (long t = start + 1000; t <= deadline; t += 1000) {
+            if (2 * timeline.upAt(t) < networkSize) return Excuse.UNDER_HALF_UP;
+        }
+        return null;
     }
 }

@@ -72,6 +72,7 @@ final class Page {
             else tile("", name, "not exercised", examined);
         }
         html.append("</div>");
+        tag("p", "Excused cases: " + report.excused());
         for (JsonNode story : report.at("stories")) tag("p class=story", new Report(story).fill("{promise}: {story}"));
     }
 

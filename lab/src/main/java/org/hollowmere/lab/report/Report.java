@@ -28,6 +28,10 @@ record Report(JsonNode json) {
         });
     }
 
+    String excused() {
+        return at("excused").isEmpty() ? "none" : fill("{excused}");
+    }
+
     long violations() {
         return at("violations").valueStream().mapToLong(JsonNode::asLong).sum();
     }

@@ -140,12 +140,38 @@ class CheckerTest {
     }
 
     @Test
-    void catchesABackupBesideItsRoutersRecordUnlessTheRolesHaveJustMoved() throws IOException {
+    void catchesAPairThoughOtherRoutersHaveJustComeOrGone() throws IOException {
         history.killed(100_000, 3);
         history.paired(99_000, 2, 1, Kind.Trace.PEER_BACKUP, false);
-        history.paired(159_000, 4, 1, Kind.Trace.PEER_BACKUP, false);
+        history.paired(101_000, 4, 1, Kind.Trace.LINK, false);
 
-        assertStories("linkage", "router 2 held the lease record of destination 1, beside a peer_backup");
+        assertStories(
+                "linkage",
+                "router 2 held the lease record of destination 1, beside a peer_backup",
+                "router 4 held the lease record of destination 1, beside a link");
+    }
+
+    @Test
+    void theOwnersRestartExcusesALinkAndTheReportSaysSo() throws IOException {
+        restart(1, 105_000);
+        history.probed(110_000, 1);
+        history.paired(105_100, 2, 1, Kind.Trace.LINK, false);
+        history.paired(160_000, 2, 1, Kind.Trace.LINK, false);
+
+        JsonNode report = run.report();
+        assertThat(report.get("stories")).isEmpty();
+        assertThat(report.get("excused")).hasToString("{\"linkage_own_restart\":1}");
+    }
+
+    @Test
+    void butNeitherABackupNorAPairThatOutlastsTheOldRecord() throws IOException {
+        restart(1, 105_000);
+        history.probed(110_000, 1);
+        history.paired(106_000, 2, 1, Kind.Trace.PEER_BACKUP, false);
+        history.paired(106_000, 4, 1, Kind.Trace.LINK, false);
+        history.paired(160_001, 4, 1, Kind.Trace.LINK, false);
+
+        assertStories("linkage", "router 2 held", "At 160.001 s, router 4 held");
     }
 
     @Test
@@ -266,15 +292,39 @@ class CheckerTest {
         assertStories("absence", "is not online");
     }
 
+    @Test
+    void andOfOneWhoseRenewalsAreLost() throws IOException {
+        run.add(Kind.RENEWED, 9, -100_000);
+        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
+        assertStories("absence", "It was (unrenewed)");
+    }
+
+    @Test
+    void andOfOneThatWasCutOffUntilJustNow() throws IOException {
+        run.add(Kind.RENEWED, 9, -100_000);
+        run.add(Kind.ISOLATED, 9, -90_000, -1);
+        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
+        assertStories("absence", "It was (just_back)");
+    }
+
+    @Test
+    void andWhenItsReaderIsCutOff() throws IOException {
+        run.add(Kind.RENEWED, 9, -1_000);
+        run.add(Kind.ISOLATED, 1, -90_000, 90_000);
+        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
+        assertStories("absence", "It was (reader_cut_off)");
+    }
+
     @ParameterizedTest
-    @CsvSource({"-31000, 200000", "1, 200000", "-1000, -500"})
-    void butNotOfOneThatHasLapsedOrIsNewOrDead(long renewedAt, long killedAt) throws IOException {
+    @CsvSource({"1, 200000, 1", "-1000, -500, 0"})
+    void butNotOfOneThatIsNewOrDead(long renewedAt, long killedAt, int excused) throws IOException {
         run.add(Kind.RENEWED, 9, renewedAt);
         history.killed(killedAt, 9);
         run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
         JsonNode report = run.report();
         assertThat(report.get("stories")).isEmpty();
         assertThat(report.at("/checked/absence").asInt()).isOne();
+        assertThat(report.at("/excused/absence_starting").asInt()).isEqualTo(excused);
     }
 
     private void endConversations(int failed, Reason reason, int delivered) {

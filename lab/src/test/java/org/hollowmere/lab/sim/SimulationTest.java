@@ -269,8 +269,13 @@ class SimulationTest {
         var summary = new ByteArrayOutputStream();
         var console = new PrintStream(summary, true, StandardCharsets.UTF_8);
         int exitCode = Reports.finish(out, Simulation.run(plan, settings, out, "this test"), console);
-        assertThat(exitCode).as(summary.toString(StandardCharsets.UTF_8)).isZero();
-        return new ObjectMapper().readTree(out.resolve("report.json").toFile());
+        JsonNode report = new ObjectMapper().readTree(out.resolve("report.json").toFile());
+        List<String> stories = report.get("stories").findValuesAsText("story");
+        assertThat(OpenBugs.otherThanThese(stories))
+                .as(summary.toString(StandardCharsets.UTF_8))
+                .isEmpty();
+        assertThat(exitCode).isEqualTo(stories.isEmpty() ? 0 : 1);
+        return report;
     }
 
     /** In each of the report's intervals that lies wholly between two times of the traffic. */
