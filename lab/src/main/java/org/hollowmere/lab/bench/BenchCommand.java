@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import org.hollowmere.lab.history.Pack;
 import org.hollowmere.lab.scenario.BadScenario;
+import org.hollowmere.lab.scenario.Change;
 import org.hollowmere.lab.scenario.Line;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.ScenarioOptions;
@@ -105,6 +106,8 @@ public final class BenchCommand implements Callable<Integer> {
         if (plan.scenario().network().lines().stream().anyMatch(Line::sleeps))
             throw usage("Only sim takes the role sleeper, since bench runs no mail hosts");
         if (plan.scenario().traffic().hotSlots() > 1) throw usage("Only sim takes traffic.hot_slots");
+        if (plan.scenario().events().stream().anyMatch(event -> event.onset() instanceof Change.Slow))
+            throw usage("Only sim takes the event `slow`");
         if (plan.scenario().bursts().stream().anyMatch(burst -> burst.readMillis() > 0))
             throw usage("Only sim takes a burst's read_ms");
         if (trace) jvmOptions.add("-D" + BenchHarness.TRACE + "=true");
