@@ -10,6 +10,7 @@
   <description>Scenarios, the simulator, the benchmark and the promise checker.</description>
 
   <properties>
+    <argLine>--enable-native-access=ALL-UNNAMED --add-opens java.base/java.util=ALL-UNNAMED</argLine>
     <borrowed.fixtures>../store/src/testFixtures/java</borrowed.fixtures>
     <borrowed.fixtures.2>../mail/src/testFixtures/java</borrowed.fixtures.2>
   </properties>

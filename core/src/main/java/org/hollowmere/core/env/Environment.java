@@ -17,6 +17,11 @@ public record Environment(Crypto crypto, RandomGenerator random, Timers timers, 
         this(crypto, random, timers, time, MemoryPlan.SHIPPED);
     }
 
+    /** The same, with timers of a {@linkplain Timers#newScope new scope}. */
+    public Environment newScope() {
+        return new Environment(crypto, random, timers.newScope(), time, memory);
+    }
+
     public long now() {
         return timers.now();
     }

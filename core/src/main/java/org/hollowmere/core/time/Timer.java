@@ -2,19 +2,19 @@ package org.hollowmere.core.time;
 
 /** A timer that can be set, moved and cancelled without allocating. */
 public final class Timer {
-    private final Timers timers;
+    final Timers scope;
     final Runnable action;
 
-    /** Its id in {@link Timers} while it is set, or else -1. */
+    /** Its id in the {@link TimerQueue} while it is set, or else -1. */
     int id = -1;
 
-    Timer(Timers timers, Runnable action) {
-        this.timers = timers;
+    Timer(Timers scope, Runnable action) {
+        this.scope = scope;
         this.action = action;
     }
 
     public void at(long deadline) {
-        timers.schedule(this, deadline, 0);
+        scope.schedule(this, deadline, 0);
     }
 
     /**
@@ -23,20 +23,20 @@ public final class Timer {
      */
     public void between(long earliest, long latest) {
         assert earliest <= latest;
-        timers.schedule(this, latest, Math.toIntExact(latest - earliest));
+        scope.schedule(this, latest, Math.toIntExact(latest - earliest));
     }
 
     public void after(long delay) {
-        at(timers.now() + delay);
+        at(scope.now() + delay);
     }
 
     /** Sets the timer to {@code deadline}, unless it is already set to fire earlier. */
     public void noLaterThan(long deadline) {
-        if (deadline < timers.deadline(this)) at(deadline);
+        if (deadline < scope.queue.deadline(this)) at(deadline);
     }
 
     public void cancel() {
-        if (id >= 0) timers.remove(this);
+        if (id >= 0) scope.queue.remove(this);
     }
 
     public boolean isSet() {

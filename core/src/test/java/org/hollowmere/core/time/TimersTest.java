@@ -14,6 +14,27 @@ class TimersTest {
     private final Timers timers = new Timers(0);
 
     @Test
+    void aClosedScopesTimersEndForGoodAndOthersGoOn() {
+        Timers scope = timers.newScope();
+        var rung = new ArrayList<String>();
+        Timer inScope = scope.after(10, () -> rung.add("set before"));
+        timers.after(20, () -> rung.add("the router's"));
+        timers.newScope().after(30, () -> rung.add("another scope's"));
+        scope.after(40, () -> rung.add("set before"));
+
+        scope.close();
+        inScope.after(5);
+        scope.after(5, () -> rung.add("set afterwards"));
+
+        assertThat(inScope.isSet()).isFalse();
+        assertThat(timers.nextDeadline()).isEqualTo(20);
+        timers.advance(100);
+        assertThat(timers.run()).isEqualTo(Timers.NEVER);
+        assertThat(scope.now()).isEqualTo(100);
+        assertThat(rung).containsExactly("the router's", "another scope's");
+    }
+
+    @Test
     void alarmsThatAreMovedAndCancelledAtRandomRingExactlyWhenDue() {
         var random = new SplittableRandom(Seeds.of(1));
         long[] due = new long[100];

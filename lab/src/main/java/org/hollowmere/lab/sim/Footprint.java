@@ -5,13 +5,13 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
+import org.hollowmere.core.crypto.Crypto;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds up the bytes of all that an object can reach, as a router's own JVM would lay them out: with compact headers and
@@ -36,20 +36,42 @@ final class Footprint {
         return Object.class.getModule().isOpen("java.util", Footprint.class.getModule());
     }
 
+    /** For a router. Through the lab's objects it could reach the whole network. */
+    static Footprint ofRouters() {
+        return new Footprint(type ->
+                !type.getPackageName().startsWith("org.hollowmere.lab") && !Crypto.class.isAssignableFrom(type));
+    }
+
     long bytesOf(Object root) {
-        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-        var waiting = new ArrayDeque<>(List.of(root));
-        seen.add(root);
-        long total = 0;
-        while (!waiting.isEmpty()) {
-            Object object = waiting.pop();
-            total += Math.ceilDiv(ownBytes(object), ALIGNMENT) * ALIGNMENT;
+        return holders(root).keySet().stream()
+                .mapToLong(object -> Math.ceilDiv(ownBytes(object), ALIGNMENT) * ALIGNMENT)
+                .sum();
+    }
+
+    /** The classes along a shortest chain of references from {@code root} to {@code target}. Empty if there is none. */
+    List<String> pathTo(Object target, Object root) {
+        Map<Object, Object> holders = holders(root);
+        if (!holders.containsKey(target)) return List.of();
+        var path = new ArrayList<String>();
+        for (Object link = target; link != null; link = holders.get(link))
+            path.addFirst(link.getClass().getName());
+        return path;
+    }
+
+    /** All that {@code root} reaches, breadth first, each with the object through which it was found. */
+    private Map<Object, @Nullable Object> holders(Object root) {
+        Map<Object, @Nullable Object> holders = new IdentityHashMap<>();
+        holders.put(root, null);
+        for (var waiting = new ArrayDeque<>(List.of(root)); !waiting.isEmpty(); ) {
+            Object object = waiting.remove();
             for (Object next : referencesOf(object)) {
                 if (next == null || next instanceof Enum || next instanceof Class) continue;
-                if (counts.test(next.getClass()) && seen.add(next)) waiting.push(next);
+                if (!counts.test(next.getClass()) || holders.containsKey(next)) continue;
+                holders.put(next, object);
+                waiting.add(next);
             }
         }
-        return total;
+        return holders;
     }
 
     private long ownBytes(Object object) {

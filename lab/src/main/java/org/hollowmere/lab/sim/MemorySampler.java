@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.router.Router;
 import org.hollowmere.lab.scenario.Plan;
 
@@ -17,7 +16,7 @@ final class MemorySampler implements Simulation.Watcher {
     private static final int SAMPLE = 200;
 
     private final Map<String, Number> notes = new HashMap<>();
-    private final Footprint footprint = new Footprint(MemorySampler::isRoutersOwn);
+    private final Footprint footprint = Footprint.ofRouters();
     private final long dueAt;
     private boolean done = !Footprint.seesCollections();
 
@@ -46,10 +45,5 @@ final class MemorySampler implements Simulation.Watcher {
                 .summaryStatistics();
         notes.put(name, Math.round(bytes.getAverage() / 1000));
         notes.put(name + "_max", bytes.getMax() / 1000);
-    }
-
-    /** Through the lab's objects a router could reach the whole network. */
-    private static boolean isRoutersOwn(Class<?> type) {
-        return !type.getPackageName().startsWith("org.hollowmere.lab") && !Crypto.class.isAssignableFrom(type);
     }
 }

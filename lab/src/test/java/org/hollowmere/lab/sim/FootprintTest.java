@@ -20,6 +20,16 @@ class FootprintTest {
     }
 
     @Test
+    void itNamesWhatHoldsAnObject() {
+        var root = new Pair(new Fence(routerInfo), new Object[] {new Pair(routerInfo, routerInfo)});
+
+        assertThat(footprint.pathTo(routerInfo, root))
+                .containsExactly(Pair.class.getName(), Object[].class.getName(), Pair.class.getName(), "[B");
+        assertThat(footprint.pathTo(routerInfo, root.left())).isNotEmpty();
+        assertThat(footprint.pathTo(routerInfo, new Object[] {root.left()})).isEmpty();
+    }
+
+    @Test
     void itFollowsLambdasAndRingsButStopsAtAFence() {
         var ring = new Object[1];
         Supplier<Object> lambda = () -> ring;

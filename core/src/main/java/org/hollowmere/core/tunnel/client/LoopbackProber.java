@@ -50,10 +50,9 @@ final class LoopbackProber {
     private final DirectionalPool inbound;
     private final Map<Long, Loop> loops = new LinkedHashMap<>();
 
-    LoopbackProber(CircuitManager circuits, DirectionalPool outbound, DirectionalPool inbound) {
-
+    LoopbackProber(Environment env, CircuitManager circuits, DirectionalPool outbound, DirectionalPool inbound) {
         this.circuits = circuits;
-        this.env = circuits.env();
+        this.env = env;
         this.outbound = outbound;
         this.inbound = inbound;
     }

@@ -78,7 +78,7 @@ class DeadChoiceTest implements Tunnels.Listener {
         List<RelayList.Entry> invalid = Stream.generate(() -> new RelayList.Entry(undialable(), 8_000))
                 .limit(21)
                 .toList();
-        new TunnelPool(circuits, () -> 100, observer, this).drawFrom(() -> invalid);
+        new TunnelPool(circuits.env(), circuits, () -> 100, observer, this).drawFrom(() -> invalid);
         network.run(1_000);
         List<Contact> honest = network.relays.stream().map(Machine::contact).toList();
         assertThat(paths).anyMatch(honest::containsAll);

@@ -41,7 +41,7 @@ final class TunnelOwner extends Intruder implements Tunnels.Listener, TunnelObse
                 .map(relay -> new RelayList.Entry(relay.contact(), 8_000))
                 .toList();
         circuits = new CircuitManager(env, Internet.PUBLIC, links, () -> relays, PathPolicy.LISTED);
-        pool = new TunnelPool(circuits, () -> 100, this, this);
+        pool = new TunnelPool(circuits.env(), circuits, () -> 100, this, this);
         network.runUntil(() -> pool.outbound().size() + pool.inbound().size() == TunnelPool.MIN_TUNNELS);
     }
 
