@@ -74,6 +74,11 @@ class PlantedFaultsTest {
                     {"at_s": 10, "kind": "kill", "share": 0.15},
                     {"at_s": 30, "kind": "kill", "share": 0.1, "back_after_s": 5}]""");
 
+    /** In the others, only chance brings a lookup of an address that is not online. */
+    private static final List<String> DEAD_ADDRESSES =
+            List.of("routers=16", "destinations_per_router=1.5", "warmup_s=90", "duration_s=15", """
+            events=[{"at_s": 1, "kind": "burst", "from": "server", "to": "server", "streams": 0, "dead": 5, "size": 100}]""");
+
     /** With only some stale floodfills, an honest one nearly always gives the reader a newer record too. */
     private static final List<String> ALL_STALE = List.of(
             "routers=30",
@@ -113,6 +118,7 @@ class PlantedFaultsTest {
         Future<JsonNode> lasting = start(LONG);
         Future<JsonNode> crowded = start(MANY_SENDERS);
         Future<JsonNode> rough = start(ROUGH);
+        Future<JsonNode> dead = start(DEAD_ADDRESSES);
         return List.of(
                 dynamicTest("calm", () -> assertThat(calm.get().get("stories")).isEmpty()),
                 dynamicTest(
@@ -122,7 +128,14 @@ class PlantedFaultsTest {
                         () -> assertThat(crowded.get().get("stories")).isEmpty()),
                 dynamicTest("rough", () -> {
                     assertThat(rough.get().get("stories")).isEmpty();
-                    assertThat(rough.get().get("checked")).hasSize(7).allMatch(cases -> cases.asLong() > 0);
+                    assertThat(rough.get().get("checked").properties())
+                            .hasSize(7)
+                            .allMatch(cases -> cases.getKey().equals("absence")
+                                    || cases.getValue().asLong() > 0);
+                }),
+                dynamicTest("dead addresses", () -> {
+                    assertThat(dead.get().get("stories")).isEmpty();
+                    assertThat(dead.get().at("/checked/absence").asLong()).isPositive();
                 }));
     }
 
