@@ -50,7 +50,7 @@ final class Footprint {
 
     /** The classes along a shortest chain of references from {@code root} to {@code target}. Empty if there is none. */
     List<String> pathTo(Object target, Object root) {
-        Map<Object, Object> holders = holders(root);
+        IdentityHashMap<Object, @Nullable Object> holders = holders(root);
         if (!holders.containsKey(target)) return List.of();
         var path = new ArrayList<String>();
         for (Object link = target; link != null; link = holders.get(link))
@@ -59,8 +59,8 @@ final class Footprint {
     }
 
     /** All that {@code root} reaches, breadth first, each with the object through which it was found. */
-    private Map<Object, @Nullable Object> holders(Object root) {
-        Map<Object, @Nullable Object> holders = new IdentityHashMap<>();
+    private IdentityHashMap<Object, @Nullable Object> holders(Object root) {
+        IdentityHashMap<Object, @Nullable Object> holders = new IdentityHashMap<>();
         holders.put(root, null);
         for (var waiting = new ArrayDeque<>(List.of(root)); !waiting.isEmpty(); ) {
             Object object = waiting.remove();
