@@ -88,6 +88,7 @@ final class GroupCommit {
     private final Lane longLane = new Lane(MailStore.MAX_BATCH_BYTES);
     private final Set<Inflow> beingStored = new HashSet<>();
     private final Timer retry;
+    private long readersStreams;
     private boolean isDue;
     private boolean isRetracting;
 
@@ -205,8 +206,9 @@ final class GroupCommit {
     }
 
     private Inflow newInflow(Stream stream, @Nullable Object readersLabel, long readerCameAt, byte[] header) {
-        if (readersLabel != null) return new Inflow(stream, readersLabel, new MailStore.Inflow(readerCameAt, header));
-        var inflow = new Inflow(stream, StreamLabels.next(), new MailStore.Inflow(0, header));
+        if (readersLabel != null)
+            return new Inflow(stream, readersLabel, new MailStore.Inflow(readerCameAt, readersStreams++, header));
+        var inflow = new Inflow(stream, StreamLabels.next(), new MailStore.Inflow(0, 0, header));
         byLabel.put(inflow.label.toString(), stream);
         return inflow;
     }

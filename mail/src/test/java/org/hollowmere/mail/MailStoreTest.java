@@ -513,7 +513,7 @@ class MailStoreTest extends MailStories {
 
     @Test
     void aFileOfALaterVersionIsLeftAloneAndNotCalledDamaged() throws Exception {
-        change("PRAGMA user_version = 4");
+        change("PRAGMA user_version = 5");
         byte[] before = Files.readAllBytes(file);
 
         assertThatThrownBy(this::reopen).hasMessageContaining("A later version");

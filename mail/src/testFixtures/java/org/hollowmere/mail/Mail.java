@@ -154,7 +154,7 @@ final class Mail {
     /** On a stream of the reader that connected at that time. */
     static Arrival forReader(long cameAt, Arrival arrival) {
         return new Arrival(
-                arrival.stored(), arrival.key(), arrival.deadline(), new MailStore.Inflow(cameAt, new byte[0]));
+                arrival.stored(), arrival.key(), arrival.deadline(), new MailStore.Inflow(cameAt, 0, new byte[0]));
     }
 
     /** It passes when the clock says a minute. */

@@ -2,6 +2,7 @@ package org.hollowmere.mail.box;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -78,6 +79,11 @@ public final class FileMail implements MailStorage {
     }
 
     @Override
+    public void beginEpoch(long began) throws StorageFailure {
+        file.beginEpoch(began);
+    }
+
+    @Override
     public boolean hasFailed() {
         return file.hasFailed();
     }
@@ -117,7 +123,10 @@ public final class FileMail implements MailStorage {
             if (hasListed) return true;
             converter.convertRecords(file, sink);
             Optional<Item> floor = file.get(FLOOR);
-            if (floor.isPresent()) sink.take(new Fact.Floor(floor.get().version()));
+            // An earlier release stored parcels below its floor, and so does a spool after the clock has gone back.
+            if (floor.isPresent())
+                sink.take(new Fact.Floor(
+                        Math.min(floor.get().version(), oldestLetter().orElseThrow())));
             for (Section section : FactFormat.SECTIONS) {
                 file.forEachPage(section, items -> {
                     for (Item item : items) sink.take(FactFormat.of(item));
@@ -170,7 +179,7 @@ public final class FileMail implements MailStorage {
             Item whole = file.get(new Name(Section.PARCELS, it.getKey())).orElse(null);
             if (whole == null) continue;
             Item left = Parcel.of(whole).withoutDataOf(it.getValue()).toItem();
-            if (left.body().length < whole.body().length) changed.add(left);
+            if (!Arrays.equals(left.body(), whole.body())) changed.add(left);
         }
         file.write(changed);
     }
@@ -227,7 +236,7 @@ public final class FileMail implements MailStorage {
         };
     }
 
-    /** They are dated as the newest parcel, so no floor passes them before all that they tell of. */
+    /** They are dated by the newest epoch, so no floor passes them before all that they tell of. */
     private List<Item> items(List<? extends Fact> some) {
         return some.stream()
                 .map(it -> it instanceof Fact.Label label ? label.withoutText() : it)

@@ -20,12 +20,16 @@ import org.hollowmere.mail.facts.Ledger;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StoredLetter;
+import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.node.Deadline;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of new mail on its way to the storage. */
 final class Intake {
     private static final Set<Verdict> LACKS_ROOM = Set.of(Verdict.OVER_QUOTA, Verdict.DISK_FULL, Verdict.REVOKED);
+
+    /** A label alone names no stream, since a reader may use it again. */
+    private record Source(String label, Asker asker) {}
 
     private final MailStorage storage;
     private final OwnRecords own;
@@ -36,8 +40,8 @@ final class Intake {
     private final List<Verdict> verdicts = new ArrayList<>();
     private final List<Parcel> parcels = new ArrayList<>();
     private final Map<Position, Deadline> deadlines = new HashMap<>();
-    private final Map<String, Parcel> byStream = new HashMap<>();
-    private final Set<String> broken = new HashSet<>();
+    private final Map<Source, Parcel> byStream = new HashMap<>();
+    private final Set<Source> broken = new HashSet<>();
 
     /** Those with a parcel. What a stream has before that is confirmed by its key, whatever becomes of the write. */
     private final List<Integer> dependOnTheWrite = new ArrayList<>();
@@ -53,25 +57,25 @@ final class Intake {
 
     /** Returns the result for each message, in order. */
     List<Verdict> store(List<Arrival> arrivals, Consumer<StorageFailure> onTrouble) {
-        var failures = new HashMap<String, StorageFailure>();
+        var failures = new HashMap<Source, StorageFailure>();
         try {
-            long earliestEpoch = Math.max(Parcel.EPOCH_OF_IMPORTS, storage.newestEpoch()) + 1;
-            for (Arrival arrival : arrivals) add(arrival, earliestEpoch);
+            long newestEpoch = Math.max(Parcel.EPOCH_OF_IMPORTS, storage.newestEpoch());
+            for (Arrival arrival : arrivals) add(arrival, newestEpoch);
             if (!parcels.isEmpty()) write(failures);
         } catch (StorageFailure e) {
-            for (String stream : byStream.keySet()) failures.put(stream, e);
+            for (Source stream : byStream.keySet()) failures.put(stream, e);
             while (verdicts.size() < arrivals.size()) verdicts.add(Verdict.of(e));
             if (failures.isEmpty()) onTrouble.accept(e);
         }
-        parcels.removeIf(parcel -> failures.containsKey(parcel.label().toString()));
+        parcels.removeIf(parcel -> failures.containsKey(sourceOf(parcel)));
         for (int index : dependOnTheWrite) {
             Arrival arrival = arrivals.get(index);
-            StorageFailure failure = failures.get(arrival.stored().stream());
+            StorageFailure failure = failures.get(sourceOf(arrival));
             if (failure != null) verdicts.set(index, Verdict.of(failure));
             else
                 arrival.inflow()
                         .lastParcel()
-                        .set(Objects.requireNonNull(byStream.get(arrival.stored().stream()))
+                        .set(Objects.requireNonNull(byStream.get(sourceOf(arrival)))
                                 .position());
         }
         failures.values().stream().findAny().ifPresent(onTrouble);
@@ -99,19 +103,33 @@ final class Intake {
             if (original != null) originals.put(i, original);
         }
         var lost = new HashSet<>(storage.notOnTwo(List.copyOf(new TreeSet<>(originals.values()))));
-        var ended = new HashSet<String>();
+        var ended = new HashSet<Source>();
         for (int i = 0; i < arrivals.size(); i++) {
             Arrival arrival = arrivals.get(i);
             Verdict verdict = verdicts.get(i);
-            if (verdict == Verdict.SAFE || ended.contains(arrival.stored().stream())) continue;
+            if (verdict == Verdict.SAFE || ended.contains(sourceOf(arrival))) continue;
             boolean isKnown = originals.containsKey(i) ? !lost.contains(originals.get(i)) : isDone(keyOf(arrival));
             if (isKnown && LACKS_ROOM.contains(verdict)) {
                 arrival.inflow().refusal().set(verdict);
                 verdicts.set(i, Verdict.SAFE);
             } else {
-                ended.add(arrival.stored().stream());
+                ended.add(sourceOf(arrival));
             }
         }
+    }
+
+    private Source sourceOf(Arrival arrival) {
+        String label = arrival.stored().stream();
+        MailStore.Inflow inflow = arrival.inflow();
+        return new Source(
+                label,
+                StreamLabels.isRouters(label)
+                        ? Asker.UNKNOWN
+                        : new Asker(own.connectionAt(inflow.readerCameAt()), inflow.number()));
+    }
+
+    private static Source sourceOf(Parcel parcel) {
+        return new Source(parcel.label().toString(), parcel.asker());
     }
 
     private @Nullable Key keyOf(Arrival arrival) {
@@ -128,7 +146,7 @@ final class Intake {
         return key != null && ledger.hasListed() && !ledger.isDone(key) ? ledger.originalOf(key) : null;
     }
 
-    private void add(Arrival arrival, long earliestEpoch) {
+    private void add(Arrival arrival, long newestEpoch) {
         StoredMessage message = arrival.stored();
         byte[] digest = MessageKey.digest(message.from(), arrival.key());
         Key key = keyOf(arrival);
@@ -140,42 +158,43 @@ final class Intake {
             return;
         }
         Verdict verdict = Verdict.SAFE;
-        if (broken.contains(message.stream())) verdict = Verdict.SKIPPED;
+        if (broken.contains(sourceOf(arrival))) verdict = Verdict.SKIPPED;
         else if (arrival.deadline().millisLeft() < MailStore.SYNC_MARGIN_MILLIS) verdict = Verdict.LATE;
         else if (digest.length > 0 && !isRepeated && !hasOriginal && !quota.admit(message.from(), networkTime))
             verdict = Verdict.TOO_MANY_KEYS;
 
         if (verdict != Verdict.SAFE) {
-            broken.add(message.stream());
+            broken.add(sourceOf(arrival));
         } else if (!isRepeated) {
-            Parcel parcel = parcelFor(arrival, earliestEpoch);
+            Parcel parcel = parcelFor(arrival, newestEpoch);
             parcel.letters().add(new Parcel.Letter(message.seq(), digest, message.data()));
             deadlines.merge(parcel.position(), arrival.deadline(), (a, b) -> a.millisLeft() <= b.millisLeft() ? a : b);
         }
-        if (verdict == Verdict.SAFE && byStream.containsKey(message.stream())) dependOnTheWrite.add(verdicts.size());
+        if (verdict == Verdict.SAFE && byStream.containsKey(sourceOf(arrival))) dependOnTheWrite.add(verdicts.size());
         verdicts.add(verdict);
     }
 
     /** Hosts copy records one by one, so a stream with two in a batch could be left with a gap. */
-    private Parcel parcelFor(Arrival arrival, long earliestEpoch) {
+    private Parcel parcelFor(Arrival arrival, long newestEpoch) {
         StoredMessage message = arrival.stored();
         MailStore.Inflow inflow = arrival.inflow();
-        Parcel last = byStream.get(message.stream());
+        Parcel last = byStream.get(sourceOf(arrival));
         if (last != null && (storage.isRemote() || last.hasRoomOnDiskFor(message))) return last;
-        Parcel parcel = new Parcel(own.next(networkTime, earliestEpoch), message.label(), message.from(), networkTime)
+        Parcel parcel = new Parcel(own.next(networkTime, newestEpoch), message.label(), message.from(), networkTime)
                 .after(
                         last != null
                                 ? last.position()
                                 : Objects.requireNonNull(inflow.lastParcel().get()))
-                .withHeader(inflow.header());
-        if (parcel.hasReadersLabel()) parcel = parcel.askedBy(new Asker(own.writer(), inflow.readerCameAt()));
+                .withHeader(inflow.header())
+                .askedBy(sourceOf(arrival).asker);
+
         parcels.add(parcel);
-        byStream.put(message.stream(), parcel);
+        byStream.put(sourceOf(arrival), parcel);
         return parcel;
     }
 
     /** Adds why streams have failed. A sender chooses its deadline, so one that is near must not fail the others. */
-    private void write(Map<String, StorageFailure> failures) throws StorageFailure {
+    private void write(Map<Source, StorageFailure> failures) throws StorageFailure {
         var labels = new ArrayList<Fact.Label>();
         for (Parcel parcel : parcels) {
             StoredLetter letter = parcel.toLetter(storage.isRemote());
@@ -186,7 +205,7 @@ final class Intake {
         Map<Position, StorageFailure> refused = storage.append(parcels, labels, deadlines, clock.getAsLong());
         for (Parcel parcel : parcels) {
             StorageFailure failure = refused.get(parcel.position());
-            if (failure != null) failures.putIfAbsent(parcel.label().toString(), failure);
+            if (failure != null) failures.putIfAbsent(sourceOf(parcel), failure);
         }
         labels.removeIf(it -> refused.containsKey(it.letter()));
         ledger.onWritten(labels);

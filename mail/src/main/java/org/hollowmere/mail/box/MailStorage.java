@@ -25,6 +25,9 @@ public interface MailStorage extends FactStore, AutoCloseable {
     /** The highest {@link Position#began} of all runs that ended before this one began. It is quick when it is repeated. */
     long newestEpoch() throws StorageFailure;
 
+    /** Between batches: no later record of a file is dated before that second. At hosts the floor stays days behind every epoch. */
+    default void beginEpoch(long began) throws StorageFailure {}
+
     /**
      * Writes new mail, if there is room, and no parcel after its deadline. Nothing is taken back. Returns why some have failed, or
      * throws why all have.

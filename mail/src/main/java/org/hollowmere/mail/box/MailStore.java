@@ -14,7 +14,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.hollowmere.mail.facts.Acks;
-import org.hollowmere.mail.facts.Asker;
 import org.hollowmere.mail.facts.FactStore;
 import org.hollowmere.mail.facts.Key;
 import org.hollowmere.mail.facts.Ledger;
@@ -62,24 +61,26 @@ public final class MailStore implements AutoCloseable {
      * What the messages of one incoming stream share.
      *
      * @param readerCameAt if a reader chose the label, the network's time at which it connected. Otherwise 0.
+     * @param number tells it from that reader's other streams, whatever their labels
      * @param header that of its first message
      * @param lastParcel the last that was confirmed
      * @param refusal why a resend that has had its receipt was not stored. Nothing may be stored behind that one.
      */
     public record Inflow(
             long readerCameAt,
+            long number,
             byte[] header,
             AtomicReference<Position> lastParcel,
             AtomicReference<@Nullable Verdict> refusal) {
-        public Inflow(long readerCameAt, byte[] header) {
-            this(readerCameAt, header, new AtomicReference<>(Position.START), new AtomicReference<>());
+        public Inflow(long readerCameAt, long number, byte[] header) {
+            this(readerCameAt, number, header, new AtomicReference<>(Position.START), new AtomicReference<>());
         }
     }
 
     /** A message that is to be stored. */
     public record Arrival(StoredMessage stored, byte[] key, Deadline deadline, Inflow inflow) {
         public Arrival(StoredMessage stored, byte[] key, Deadline deadline) {
-            this(stored, key, deadline, new Inflow(0, new byte[0]));
+            this(stored, key, deadline, new Inflow(0, 0, new byte[0]));
         }
 
         public int size() {
@@ -140,7 +141,7 @@ public final class MailStore implements AutoCloseable {
         private long beganAt;
 
         private Pass(long cameAt) {
-            reading = new Reading(ledger, newRows.get(), new Asker(own.writer(), cameAt), this::isNew);
+            reading = new Reading(ledger, newRows.get(), own.connectionAt(cameAt), this::isNew);
         }
 
         /** The next few messages; none if the reader has seen all that can be shown for now. */
@@ -217,6 +218,8 @@ public final class MailStore implements AutoCloseable {
     private final Turns readings = new Turns();
     private final Turns sweeps = new Turns();
     private final Turns indexing = new Turns();
+    /** Of a file: a batch holds it from when it draws its positions until they are stored. */
+    private final Turns storing = new Turns();
 
     /** What the last readers were given, until the ledger has been told. */
     private final Queue<MessageName> givenEarlier = new ConcurrentLinkedQueue<>();
@@ -269,7 +272,9 @@ public final class MailStore implements AutoCloseable {
         var intake = new Intake(storage, own, ledger, quota, networkTime);
         List<Verdict> verdicts = Collections.nCopies(arrivals.size(), Verdict.DISK_FULL);
         try {
-            verdicts = intake.store(arrivals, onTrouble);
+            verdicts = storage.isRemote()
+                    ? intake.store(arrivals, onTrouble)
+                    : inTurn(storing, () -> intake.store(arrivals, onTrouble));
             if (storage.isRemote() || isIndexed) {
                 try (var _ = indexing.take()) { // A file's letters must be met in their order.
                     for (Parcel parcel : intake.confirmed()) ledger.meet(parcel.toLetter(storage.isRemote()));
@@ -352,6 +357,9 @@ public final class MailStore implements AutoCloseable {
     public void raiseFloor(long networkTime) throws StorageFailure {
         if (Math.abs(networkTime - flooredAt) <= FLOOR_EVERY_MILLIS || !(storage.isRemote() || isIndexed)) return;
         flooredAt = networkTime;
+        try (var _ = storing.take()) { // So that the floor passes no epoch that still takes records.
+            storage.beginEpoch(networkTime / 1000);
+        }
         inTurn(sweeps, () -> {
             sweeper.raiseFloor(
                     networkTime, storage.isRemote() ? Platform.current().wallClock() : networkTime);

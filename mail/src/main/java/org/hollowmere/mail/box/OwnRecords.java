@@ -11,16 +11,22 @@ public final class OwnRecords {
     private long epoch;
     private long count;
 
-    /** Its first epoch is at least the earliest, whatever the clock says */
-    public synchronized Position next(long networkTime, long earliestEpoch) {
+    /** Whatever the clock says, its first epoch is above the newest that its storage knows, and no later one is below that. */
+    public synchronized Position next(long networkTime, long newestEpoch) {
         long now = networkTime / 1000;
-        if (count == 0) epoch = Math.max(earliestEpoch, now);
+        if (count == 0) epoch = Math.max(newestEpoch + 1, now);
         else if (epoch < now - EPOCH_SECONDS) epoch = now;
+        epoch = Math.max(epoch, newestEpoch);
         return new Position(epoch, writer, ++count);
     }
 
     long writer() {
         return writer;
+    }
+
+    /** The {@link org.hollowmere.mail.facts.Asker#connection} of the reader that connected to this run at that time. */
+    long connectionAt(long networkTime) {
+        return writer + networkTime;
     }
 
     /** Of its last record so far. */

@@ -53,13 +53,26 @@ public record Parcel(
     private static final int HAS_ASKER = 2;
     private static final int HAS_PREVIOUS = 4;
     private static final int HAS_HEADER = 8;
+    private static final int HAS_ERASED = 16;
+    /** In the place of the length of a letter's data. */
+    private static final long ERASED = 0xffff_ffffL;
 
     private static final int BYTES_ON_DISK = 8 << 10;
 
     /** Its digest is empty if it has no key. */
-    public record Letter(long seq, byte[] digest, byte[] data) {
-        private static Letter read(WireReader in) throws Malformed {
-            var it = new Letter(in.i64(), in.bytes(in.u8()), Encoding.longBlob(in, Message.MAX_DATA));
+    public record Letter(long seq, byte[] digest, byte[] data, boolean isErased) {
+        public Letter(long seq, byte[] digest, byte[] data) {
+            this(seq, digest, data, false);
+        }
+
+        private static Letter read(WireReader in, boolean mayBeErased) throws Malformed {
+            long seq = in.i64();
+            byte[] digest = in.bytes(in.u8());
+            long length = in.u32();
+            boolean isErased = mayBeErased && length == ERASED;
+            if (!isErased && length > Message.MAX_DATA) throw new Malformed("a message is too long");
+
+            var it = new Letter(seq, digest, in.bytes(isErased ? 0 : (int) length), isErased);
             if (it.digest.length != 0 && it.digest.length != MessageKey.DIGEST_BYTES)
                 throw new Malformed("a digest's length is wrong");
             return it;
@@ -102,7 +115,10 @@ public record Parcel(
                 header,
                 letters.stream()
                         .map(it -> new StoredLetter.Part(
-                                it.seq, it.digest.length == 0 ? null : Key.of(it.digest, sentAt, false), it.data))
+                                it.seq,
+                                it.digest.length == 0 ? null : Key.of(it.digest, sentAt, false),
+                                it.data,
+                                it.isErased))
                         .toList());
     }
 
@@ -119,6 +135,7 @@ public record Parcel(
         boolean hasPrevious = !previous.equals(Position.START);
         int parts = (hasAsker ? HAS_ASKER : 0) + (hasPrevious ? HAS_PREVIOUS : 0);
         if (header.length > 0) parts += HAS_HEADER;
+        if (letters.stream().anyMatch(Letter::isErased)) parts += HAS_ERASED;
         var out = new WireWriter(size()).u8(VERSION + parts).flag(label instanceof Long);
         Encoding.writeText(out, label.toString());
         out.bytes(from.reveal()).i64(storedAt);
@@ -127,7 +144,7 @@ public record Parcel(
         if (header.length > 0) out.blob(header);
         for (Letter letter : letters) {
             out.i64(letter.seq).u8(letter.digest.length).bytes(letter.digest);
-            out.u32(letter.data.length).bytes(letter.data);
+            out.u32(letter.isErased ? ERASED : letter.data.length).bytes(letter.data);
         }
         return new Item(new Name(Section.PARCELS, position), 0, out.toBytes());
     }
@@ -137,10 +154,10 @@ public record Parcel(
         return size() + message.data().length <= BYTES_ON_DISK;
     }
 
-    /** The letters with those {@code seq}s keep only their keys. */
+    /** The letters with those {@code seq}s are marked as erased, and keep only their keys. */
     Parcel withoutDataOf(LongPredicate seqs) {
         List<Letter> left = letters.stream()
-                .map(it -> seqs.test(it.seq) ? new Letter(it.seq, it.digest, new byte[0]) : it)
+                .map(it -> seqs.test(it.seq) ? new Letter(it.seq, it.digest, new byte[0], true) : it)
                 .toList();
         return new Parcel(position, label, from, storedAt, left, asker, previous, header);
     }
@@ -170,8 +187,9 @@ public record Parcel(
 
     static Parcel parse(Item item) throws Malformed {
         var in = new WireReader(item.body());
-        int parts =
-                Encoding.version(in, VERSION, VERSION + HAS_ATTEMPT + HAS_ASKER + HAS_PREVIOUS + HAS_HEADER) - VERSION;
+        int parts = Encoding.version(
+                        in, VERSION, VERSION + HAS_ATTEMPT + HAS_ASKER + HAS_PREVIOUS + HAS_HEADER + HAS_ERASED)
+                - VERSION;
         Object label = in.flag() ? number(Encoding.text(in)) : Encoding.text(in);
         Address from = new Address(in.bytes(Address.SIZE));
         long storedAt = in.i64();
@@ -180,7 +198,7 @@ public record Parcel(
         Asker asker = (parts & HAS_ASKER) != 0 ? Asker.of(in.bytes(Asker.SIZE), 0) : Asker.UNKNOWN;
         byte[] header = (parts & HAS_HEADER) != 0 ? in.blob() : new byte[0];
         var letters = new ArrayList<Letter>();
-        do letters.add(Letter.read(in));
+        do letters.add(Letter.read(in, (parts & HAS_ERASED) != 0));
         while (in.remaining() > 0);
         return new Parcel(item.name().position(), label, from, storedAt, letters, asker, previous, header);
     }

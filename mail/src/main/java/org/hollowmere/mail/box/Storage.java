@@ -62,6 +62,9 @@ public interface Storage extends Records, AutoCloseable {
     /** The highest {@link Position#began} that it knows of. New mail goes behind it, whatever the clock says. */
     long newestEpoch();
 
+    /** Raises {@link #newestEpoch} to that second. It is durable with the next change. */
+    void beginEpoch(long began) throws StorageFailure;
+
     /** Whether it is of no more use until it is opened anew. It does not wait. */
     default boolean hasFailed() {
         return false;

@@ -4,12 +4,12 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.WireWriter;
 
 /**
- * The reader that chose a stream's label. It is kept with the stream's parcels and notes.
+ * Tells a stream that a reader opened from all others that have had its label. It is kept with the stream's parcels.
  *
- * @param run the writer that its mailbox's run had drawn
- * @param since the network's time at which it connected
+ * @param connection a number that no other connection to the mailbox has
+ * @param number one that no other stream of that connection has
  */
-public record Asker(long run, long since) {
+public record Asker(long connection, long number) {
     /** Of a peer's stream, and of what an earlier release stored. */
     public static final Asker UNKNOWN = new Asker(0, 0);
 
@@ -20,6 +20,6 @@ public record Asker(long run, long since) {
     }
 
     public byte[] toBytes() {
-        return new WireWriter().i64(run).i64(since).toBytes();
+        return new WireWriter().i64(connection).i64(number).toBytes();
     }
 }

@@ -112,6 +112,20 @@ final class Facts {
         }
     }
 
+    /** Only what is acknowledged is erased. So an erased message stands in for its ack or its done key, if damage has taken that. */
+    void learnFromErasures(StoredLetter letter) {
+        for (StoredLetter.Part part : letter.messages().reversed()) {
+            if (!part.isErased()) continue;
+
+            Key key = part.key();
+            if (key != null) {
+                if (doneAs(key, false) == null) learn(new Fact.Done(List.of(key)), false);
+            } else if (!isReached(new MessageName(letter.stream(), part.seq()), letter.sentAt())) {
+                learn(new Fact.Ack.Entry(letter.stream(), part.seq(), Long.MAX_VALUE, false), false);
+            }
+        }
+    }
+
     /** Returns what {@link #onListed} needs. */
     long beginListing() {
         return ++clock;

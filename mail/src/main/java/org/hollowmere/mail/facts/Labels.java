@@ -4,7 +4,10 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** What the labels that readers have chosen mean on one connection. Each means one stream at most. Any thread may use it. */
+/**
+ * What the labels that were last used on one connection mean, for the router's thread, which cannot wait for {@link Progress}. That
+ * keeps a label to one stream. One that is forgotten here counts as another connection's. Any thread may use it.
+ */
 public final class Labels {
     private static final int REMEMBERED = 32_768;
 

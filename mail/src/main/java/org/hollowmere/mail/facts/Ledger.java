@@ -66,6 +66,7 @@ public final class Ledger {
             if (!it.inventory().add(letter)) return List.of();
             Object label = letter.label();
             if (label != null) it.learn(Fact.Label.of(letter, label.toString(), letter.sentAt()), false);
+            it.learnFromErasures(letter);
             boolean mayBeSpent = letter.first() <= it.inventory().highestAck(letter.stream());
             for (StoredLetter.Part part : letter.messages())
                 mayBeSpent = mayBeSpent || (part.key() != null && it.doneAs(part.key(), false) != null);
@@ -96,7 +97,7 @@ public final class Ledger {
                 || it.hasAck(new Fact.Ack.Entry(name.stream(), name.seq(), Long.MAX_VALUE, false)));
     }
 
-    /** The {@code seq}s of a file's messages whose text the {@link Sweeper} has erased, or that had none and are acknowledged. */
+    /** The {@code seq}s of a file's messages that are acknowledged and have no text. An earlier release did not mark those that it erased. */
     public Set<Long> emptiedIn(StoredLetter letter) {
         return think(facts -> letter.messages().stream()
                 .filter(it -> it.data().length == 0)

@@ -69,9 +69,10 @@ final class Planner {
     /**
      * The connection.
      *
+     * @param connection as in its streams' {@link Asker}s
      * @param isNew whether a letter was sent after it began
      */
-    record Reader(Asker asker, Labels labels, Progress progress, Predicate<StoredLetter> isNew) {}
+    record Reader(long connection, Labels labels, Progress progress, Predicate<StoredLetter> isNew) {}
 
     private final Facts facts;
     private final Reader reader;
@@ -217,6 +218,8 @@ final class Planner {
 
         @Nullable
         Obstacle add(StoredLetter.Part part) {
+            if (part.isErased()) return null;
+
             var name = new MessageName(letter.stream(), part.seq());
             boolean isReached = facts.isReached(name, letter.sentAt());
             Key key = part.key();
@@ -290,12 +293,17 @@ final class Planner {
         Object labelOfStream() {
             Object chosen = letter.label();
             if (chosen == null || isUnderId) return StreamLabels.of(letter.stream());
+            long number = LabelUses.numberOf(chosen.toString());
+            Long holder = progress.streamUnder(number);
             boolean isOnlyUser =
-                    Set.of(letter.stream()).containsAll(facts.labels().usersOf(LabelUses.numberOf(chosen.toString())));
-            boolean isOwn = letter.asker().equals(reader.asker);
-            return reader.labels.claim(chosen.toString(), letter.stream(), isOwn, isOnlyUser)
-                    ? chosen
-                    : StreamLabels.of(letter.stream());
+                    Set.of(letter.stream()).containsAll(facts.labels().usersOf(number));
+            boolean isOwn = letter.asker().connection() == reader.connection;
+            boolean holds = (holder == null || holder == letter.stream())
+                    && reader.labels.claim(chosen.toString(), letter.stream(), isOwn, isOnlyUser);
+            if (!holds) return StreamLabels.of(letter.stream());
+
+            if (holder == null) progress.onLabelled(number, letter.stream());
+            return chosen;
         }
 
         Step.Take finish() {

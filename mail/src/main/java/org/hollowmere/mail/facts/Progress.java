@@ -20,6 +20,8 @@ final class Progress {
     /** A keyed message that has been shown, and whether it was also sent during the connection. */
     record Shown(MessageName name, Key key, boolean isNew) {}
 
+    private record Labelled(long label, long stream) {}
+
     private record Absent(long stream, Position letter, FactStore.Finding.Missing why) {}
 
     private record GivenUp(Position letter, long rank, boolean willCome) {}
@@ -31,6 +33,7 @@ final class Progress {
     private final Table<Absent> absent;
     private final Table<GivenUp> givenUp;
     private final Table<MessageName> given;
+    private final Table<Labelled> labelled;
     private final Table<Long> due;
     private final Table<Long> stuck;
 
@@ -51,6 +54,7 @@ final class Progress {
                 it -> List.of(it.letter, it.rank, it.willCome),
                 in -> new GivenUp(in.position(), in.number(), in.flag()));
         given = space.names();
+        labelled = space.table(it -> List.of(it.label, it.stream), in -> new Labelled(in.number(), in.number()));
         due = space.numbers();
         stuck = space.numbers();
     }
@@ -93,6 +97,18 @@ final class Progress {
     long givenUpTo(long stream) {
         MessageName mark = given.first(stream);
         return mark == null ? -1 : mark.seq();
+    }
+
+    /** The one stream that this connection is shown under a reader's label, by {@link LabelUses#numberOf}. */
+    @Nullable
+    Long streamUnder(long label) {
+        Labelled it = labelled.first(label);
+        return it == null ? null : it.stream;
+    }
+
+    void onLabelled(long label, long stream) {
+        assert streamUnder(label) == null : "an ack under that label would cover two streams";
+        labelled.add(new Labelled(label, stream));
     }
 
     Table<Waiting> waiting() {

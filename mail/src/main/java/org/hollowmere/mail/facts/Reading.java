@@ -43,12 +43,12 @@ public final class Reading implements AutoCloseable {
     private volatile boolean lacksLetter;
 
     /** The predicate says whether a letter was sent after the connection began, so that no earlier reader has been shown it. */
-    public Reading(Ledger ledger, Rows rows, Asker asker, Predicate<StoredLetter> isNew) {
+    public Reading(Ledger ledger, Rows rows, long connection, Predicate<StoredLetter> isNew) {
         this.ledger = ledger;
         this.rows = rows;
         feed = ledger.store().letters();
         progress = new Progress(rows);
-        reader = new Planner.Reader(asker, new Labels(), progress, isNew);
+        reader = new Planner.Reader(connection, new Labels(), progress, isNew);
     }
 
     /** The next few messages, or none if it has shown all that it can for now. */

@@ -27,7 +27,12 @@ public record StoredLetter(
         boolean isPreviousStored,
         byte[] header,
         List<Part> messages) {
-    public record Part(long seq, @Nullable Key key, byte[] data) {}
+    /** @param isErased whether a file has taken its text out, since it was acknowledged */
+    public record Part(long seq, @Nullable Key key, byte[] data, boolean isErased) {
+        public Part(long seq, @Nullable Key key, byte[] data) {
+            this(seq, key, data, false);
+        }
+    }
 
     public long first() {
         return messages.getFirst().seq();

@@ -290,7 +290,7 @@ public final class Sweeper {
         boolean hasOnlyRepeatsLeft(Header letter) {
             if (letter.lastUnkeyed() >= 0) return reaches(letter, letter.lastUnkeyed(), false);
             if (positions.contains(letter.previous())) return true;
-            // A file takes parcels below its floor, so that proves nothing of one that is there.
+            // One that is stored counts, whatever the floor says.
             for (Header it : inventory.letters(letter.stream(), inventory.highestAck(letter.stream()) + 1)) {
                 if (it.last() >= letter.first()) break;
                 if (!positions.contains(it.position())) return false;

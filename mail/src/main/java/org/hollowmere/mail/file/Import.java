@@ -14,6 +14,7 @@ import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.facts.Position;
 import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.disk.LocalStore;
@@ -52,8 +53,7 @@ public final class Import implements Closeable {
                 && parcel.hasRoomOnDiskFor(message);
         if (parcel == null || !continues) {
             endParcel();
-            parcel = new Parcel(
-                    positions.next(0, Parcel.EPOCH_OF_IMPORTS), message.label(), message.from(), Parcel.UNDATED);
+            parcel = new Parcel(nextPosition(), message.label(), message.from(), Parcel.UNDATED);
         }
         parcel.letters().add(new Parcel.Letter(message.seq(), new byte[0], message.data()));
     }
@@ -80,6 +80,10 @@ public final class Import implements Closeable {
         deleteDraft();
     }
 
+    private Position nextPosition() {
+        return positions.next(0, Parcel.EPOCH_OF_IMPORTS - 1);
+    }
+
     private void endParcel() throws IOException {
         if (parcel == null) return;
         byte[] label = parcel.label().toString().getBytes(StandardCharsets.UTF_8);
@@ -88,8 +92,7 @@ public final class Import implements Closeable {
     }
 
     private void endKeys() throws IOException {
-        if (keyCount > 0)
-            add(new Item(new Name(Section.KEYS, positions.next(0, Parcel.EPOCH_OF_IMPORTS)), 0, keys.toBytes()));
+        if (keyCount > 0) add(new Item(new Name(Section.KEYS, nextPosition()), 0, keys.toBytes()));
         keys = new WireWriter();
         keyCount = 0;
     }

@@ -163,6 +163,11 @@ public final class OneCopyStorage implements Storage {
         return stamp.newestEpoch();
     }
 
+    @Override
+    public synchronized void beginEpoch(long began) {
+        stamp = stamp.withEpoch(began);
+    }
+
     /** It takes two commits, so that a start knows a batch whose first ended too late. */
     @Override
     public synchronized void append(

@@ -107,6 +107,11 @@ public final class SpoolingStorage implements Storage {
     }
 
     @Override
+    public void beginEpoch(long began) throws StorageFailure {
+        awaitWhole().beginEpoch(began);
+    }
+
+    @Override
     public boolean hasFailed() {
         return failure != null;
     }

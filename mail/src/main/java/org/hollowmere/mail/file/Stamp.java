@@ -16,7 +16,7 @@ import org.hollowmere.store.wire.Encoding;
  * What a mailbox with one copy writes with each of its changes.
  *
  * @param witness the identity of its {@link Witness}, or empty if it has never had one
- * @param newestEpoch the highest {@link Position#began} of any mail
+ * @param newestEpoch the highest {@link Position#began} of any mail or floor
  * @param unconfirmed the parcels of a batch between the two phases of its commit. The first stores them with this list, and
  *     the second empties the list, if the first ended in time. Receipts follow the second, so these had none.
  */

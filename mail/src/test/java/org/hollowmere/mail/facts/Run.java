@@ -28,8 +28,8 @@ final class Run {
         hosts.now += 1000;
         long since = hosts.now;
         shown.clear();
-        asker = new Asker(1, since);
-        reading = new Reading(ledger, new Rows.InMemory(), asker, it -> it.sentAt() > since);
+        asker = new Asker(since, 0);
+        reading = new Reading(ledger, new Rows.InMemory(), asker.connection(), it -> it.sentAt() > since);
         return reading;
     }
 

@@ -38,7 +38,7 @@ public final class LocalStore implements Closeable {
         try {
             return load(file, format);
         } catch (Database.Damaged damage) {
-            try (Database database = Database.open(file, RecordTable.VERSION, RecordTable.SCHEMA)) {
+            try (Database database = RecordTable.openDatabase(file)) {
                 database.mendOneIndex(RecordTable.SCHEMA);
             } catch (IOException _) {
                 throw damage;
@@ -49,7 +49,7 @@ public final class LocalStore implements Closeable {
 
     private static LocalStore load(Path file, Format format) throws IOException {
         var beside = new ChunkFiles(file.toAbsolutePath().resolveSibling(""));
-        var table = new RecordTable(Database.open(file, RecordTable.VERSION, RecordTable.SCHEMA), format, beside, 0, 0);
+        var table = new RecordTable(RecordTable.openDatabase(file), format, beside, 0, 0);
         try {
             table.load();
             return new LocalStore(table);

@@ -129,8 +129,12 @@ public final class Database implements Closeable {
         return Files.notExists(file) && Files.notExists(MendedCopy.of(file));
     }
 
-    /** A new file appears whole or not at all, so an empty or foreign one is damage, and is left as it is. */
-    public static Database open(Path file, int version, List<String> schema) throws IOException {
+    /**
+     * A new file appears whole or not at all, so an empty or foreign one is damage, and is left as it is.
+     *
+     * @param earlier the versions that it opens too
+     */
+    public static Database open(Path file, int version, List<String> schema, int... earlier) throws IOException {
         Path journal = RollbackJournal.of(file);
         MendedCopy.resume(file);
         if (Files.notExists(file)) {
@@ -143,7 +147,7 @@ public final class Database implements Closeable {
         if (Files.exists(journal)) Platform.current().disk().settle(journal);
         var database = new Database(file);
         try {
-            database.checkVersion(version);
+            database.checkVersion(version, earlier);
             for (String setting : SETTINGS) database.execute(setting);
             database.scrub();
             database.keptJournalBytes = 0;
@@ -186,10 +190,11 @@ public final class Database implements Closeable {
     }
 
     /** The first row of a query, if the file exists. It is quick at any size, and changes nothing that was committed. */
-    public static <T> Optional<T> peek(Path file, int version, String sql, Row<T> reader) throws IOException {
+    public static <T> Optional<T> peek(Path file, int version, String sql, Row<T> reader, int... earlier)
+            throws IOException {
         if (Files.notExists(file)) return Optional.empty();
         try (var database = new Database(file)) {
-            database.checkVersion(version);
+            database.checkVersion(version, earlier);
             return database.first(sql, reader);
         }
     }
@@ -419,10 +424,10 @@ public final class Database implements Closeable {
         return OperatingSystem.current().hasOtherName(file);
     }
 
-    private void checkVersion(int version) throws IOException {
+    private void checkVersion(int version, int... earlier) throws IOException {
         long found = number("PRAGMA user_version");
         if (found == 0) throw new Damaged("it is damaged or foreign");
-        if (found != version) throw new OtherVersion();
+        if (found != version && IntStream.of(earlier).noneMatch(it -> it == found)) throw new OtherVersion();
     }
 
     private void checkChangedPages() throws IOException {

@@ -18,8 +18,8 @@ import org.hollowmere.store.wire.Suite;
  * again. An ack outlives its letter, and would reach both. So the later stream's parcels are written again, with an asker of their own.
  */
 final class SharedLabels {
-    /** No reader has connected then. */
-    private static final long NO_TIME = -1;
+    /** No connection gives it to a stream. */
+    private static final long NO_NUMBER = -1;
 
     /** It takes the place of the first version, at hosts too. */
     private static final long VERSION = 2;
@@ -37,7 +37,8 @@ final class SharedLabels {
                 if (item.version() != 0 && item.version() != VERSION) continue; // It is void.
                 Parcel parcel = Parcel.of(item);
                 Asker asker = parcel.asker();
-                if (!parcel.hasReadersLabel() || !(asker.equals(Asker.UNKNOWN) || asker.since() == NO_TIME)) continue;
+                if (!parcel.hasReadersLabel() || !(asker.equals(Asker.UNKNOWN) || asker.number() == NO_NUMBER))
+                    continue;
                 StoredLetter letter = parcel.askedBy(Asker.UNKNOWN).toLetter(isRemote);
                 Last last = streams.getOrDefault(letter.stream(), new Last(-1, Asker.UNKNOWN));
                 Asker own = letter.first() > last.seq ? last.asker : askerFrom(parcel);
@@ -51,6 +52,6 @@ final class SharedLabels {
     }
 
     private static Asker askerFrom(Parcel first) {
-        return new Asker(Bytes.i64(Suite.hash("mail asker", first.position().toBytes()), 0), NO_TIME);
+        return new Asker(Bytes.i64(Suite.hash("mail asker", first.position().toBytes()), 0), NO_NUMBER);
     }
 }
