@@ -70,6 +70,27 @@ class MailboxIT {
         }
     }
 
+    @Test
+    void anAnswerIsTriedAgainAtTheSendersAddress() throws Exception {
+        String address = create(9);
+        try (Client asker = NETWORK.connect(SENDER);
+                Client reader = NETWORK.connect(9)) {
+            asker.open("asker");
+            Client.await(asker.send("question", address, Probe.make(1, 50)));
+            Client.await(asker.closeStream("question"));
+            assertThat(asker.next()).isEqualTo(new Event.Delivered("question", 0));
+            reader.openMailbox("box");
+            Event.Message question = take(reader, 1).getFirst();
+
+            Client.await(
+                    reader.request("send", "stream", "again", "answers", question.stream(), "data", Probe.make(2, 50)));
+
+            Event.Message answer = Events.next(asker, Event.Message.class);
+            assertThat(Probe.verify(answer.data())).isEqualTo(2);
+            assertThat(asker.answers(answer)).isEqualTo("question");
+        }
+    }
+
     /** The kernel's limit on a file's size stands in for a full disk, since it needs no privileges. */
     @Test
     void aFullDiskFailsTheSendersMessagesUntilSpaceIsFreed() throws Exception {

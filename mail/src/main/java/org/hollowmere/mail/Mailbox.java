@@ -106,7 +106,7 @@ public final class Mailbox implements Destination.Listener {
 
     /** For a reader's letters to other drops. */
     public Outbox newOutbox(Outbox.Host host, Outbox.Listener listener) {
-        return new Outbox(host, new Outbox.Sender(plan.keys(), drop()), listener);
+        return new Outbox(host, new Outbox.Sender(plan.keys(), drop(), plan.publishes()), listener);
     }
 
     public long unbrokenSince() {

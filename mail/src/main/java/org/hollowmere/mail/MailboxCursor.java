@@ -6,13 +6,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Shown;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.MessageName;
+import org.hollowmere.mail.facts.Origin;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +120,11 @@ public final class MailboxCursor {
     /** Before the reader opens a stream under a label of its own. False if stored mail has come under it. */
     public boolean takeLabel(String label) {
         return pass.reading().labels().open(label);
+    }
+
+    /** Of a stream that it has shown. One of the two callbacks follows, without a call to any host. */
+    public void findOrigin(String label, Consumer<Optional<Origin>> onFound, Consumer<StorageFailure> onFailure) {
+        jobs.runNow(_ -> pass.originOf(label), onFound, onFailure);
     }
 
     /** Asks the hosts for all that has come since, from any router. */

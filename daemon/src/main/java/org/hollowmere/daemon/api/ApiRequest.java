@@ -64,12 +64,15 @@ record ApiRequest(Map<String, Object> fields, ApiReply reply) {
 
     /** The stream label exactly as the application wrote it, so that it can be echoed unchanged. */
     Object label() throws Rejection {
-        return switch (fields.get("stream")) {
+        return label("stream");
+    }
+
+    Object label(String name) throws Rejection {
+        return switch (fields.get(name)) {
             case String text when text.length() <= MAX_LABEL && isWellFormed(text) -> text;
             case Long number -> number;
             case null, default ->
-                throw expected(
-                        "stream", "a label of up to " + MAX_LABEL + " whole characters, or a signed 64-bit number");
+                throw expected(name, "a label of up to " + MAX_LABEL + " whole characters, or a signed 64-bit number");
         };
     }
 

@@ -21,6 +21,7 @@ import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.daemon.serve.Sites;
 import org.hollowmere.mail.Mailbox;
 import org.hollowmere.mail.Placement;
+import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.store.DataDirectory;
@@ -45,6 +46,7 @@ final class ApiSession {
     private @Nullable DestinationBinding binding;
     private Sites.@Nullable Offer offer;
     private boolean readingLabels;
+    private boolean findingReturnPath;
 
     ApiSession(
             Services services,
@@ -118,21 +120,46 @@ final class ApiSession {
     }
 
     private boolean waitsForDisk() {
-        return readingLabels || (pendingOpen != null && binding == null && offer == null);
+        return readingLabels || findingReturnPath || (pendingOpen != null && binding == null && offer == null);
     }
 
+    /** Later requests wait while a mailbox looks up where an answer goes. */
     private void send(ApiRequest request) throws Rejection {
+        String answered =
+                request.label(request.has("answers") ? "answers" : "stream").toString();
+        boolean mayOpenAnswer =
+                request.has("answers") || (StreamLabels.isRouters(answered) && labelledStreams.named(answered) == null);
+        if (!(binding instanceof MailboxBinding reader) || !mayOpenAnswer || reader.knowsReturnPathOf(answered)) {
+            sendNow(request);
+            return;
+        }
+        Consumer<@Nullable Rejection> goOn = failure -> {
+            findingReturnPath = false;
+            try {
+                if (failure != null) throw failure;
+                if (binding != reader) throw Rejection.of(Reason.NOT_READY);
+                sendNow(request);
+            } catch (Rejection rejection) {
+                request.reply().reject(rejection);
+            }
+            onUnblocked.run();
+        };
+        findingReturnPath = true;
+        reader.findReturnPathOf(answered, () -> goOn.accept(null), failure -> goOn.accept(Rejection.of(failure)));
+    }
+
+    private void sendNow(ApiRequest request) throws Rejection {
         Optional<SiteInvitation> invitation = request.invitation("to");
         if (invitation.isPresent()) binding().destination().useInvitation(invitation.get());
         Recipient to = request.has("to") ? Recipient.parse(request.text("to")) : null;
         if (invitation.isPresent()) to = new Recipient.PrivateSite(invitation.get());
-        String answers = request.has("answers") ? request.text("answers") : null;
+        String answers = request.has("answers") ? request.label("answers").toString() : null;
         if (answers != null) {
             if (to != null) throw Rejection.badRequest("A send has \"to\" or \"answers\", and not both.");
             to = binding().answerTo(answers);
             if (to == null)
                 throw Rejection.badRequest(
-                        "\"answers\" must be one of the last 4,096 streams that this mailbox has shown.");
+                        "\"answers\" must be a stream that this connection has been shown, and has not acknowledged more than 4,096 streams ago.");
         }
         labelledStreams.send(request.label(), to, answers, request.message(), binding(), request.reply());
     }

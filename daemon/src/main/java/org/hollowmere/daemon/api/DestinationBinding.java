@@ -20,6 +20,11 @@ interface DestinationBinding {
         return null;
     }
 
+    /** Whether a send on that label of the router's opens such a stream, when the peer's own has ended. */
+    default boolean outlivesItsStream(String label) {
+        return false;
+    }
+
     /** What such a stream brings back, so that the peer knows which of its own is answered. */
     default byte[] ticketOf(String label) {
         return new byte[0];

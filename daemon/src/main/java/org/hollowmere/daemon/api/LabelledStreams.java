@@ -66,7 +66,7 @@ final class LabelledStreams implements Outbox.Listener {
         if (labelled == null) {
             String name = label.toString();
             if (to != null && !hasEnded(name) && !binding.takeLabel(name)) retire(name);
-            Recipient peer = ended.contains(name) ? null : StreamLabels.isRouters(name) ? binding.answerTo(name) : to;
+            Recipient peer = peerOfNew(name, to, binding);
             if (peer == null) throw whyUnknown(name);
             try {
                 Stream stream = peer.connect(binding);
@@ -179,6 +179,15 @@ final class LabelledStreams implements Outbox.Listener {
         if (known != null) return known;
         Stream incoming = binding.incoming(label.toString());
         return incoming == null || of(incoming) != null ? null : add(label, incoming);
+    }
+
+    /** Null if no stream may be opened under that label. */
+    private @Nullable Recipient peerOfNew(String label, @Nullable Recipient to, DestinationBinding binding)
+            throws Rejection {
+        if (ended.contains(label)) return null;
+        if (!StreamLabels.isRouters(label)) return to;
+
+        return binding.outlivesItsStream(label) ? binding.answerTo(label) : null;
     }
 
     /** For a label that no open stream has. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.crypto.Address;
@@ -23,6 +24,7 @@ import org.hollowmere.mail.Reader;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.Heading;
+import org.hollowmere.mail.facts.Origin;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.hosts.HostedDrop;
@@ -34,21 +36,26 @@ import org.jspecify.annotations.Nullable;
 final class MailboxBinding implements DestinationBinding, Reader {
     private static final long RETRY_MILLIS = 250;
 
-    private static final int REMEMBERED_SENDERS = 4096;
+    private static final int CACHED_RETURN_PATHS = 4096;
     private static final int MAX_OVERDRAFT_BYTES = 2 << 20;
 
-    /** What the header of a peer's stream says. */
-    private record Origin(
+    /**
+     * What a peer's stream says of answers.
+     *
+     * @param outlivesStream whether a send on its label opens a new stream, once the peer's has ended
+     */
+    private record ReturnPath(
             Address from,
             byte[] header,
             @Nullable String replyTo,
             byte[] ticket,
-            @Nullable Object answers) {}
+            @Nullable Object answers,
+            boolean outlivesStream) {}
 
     private final Mailbox mailbox;
     private final Outbox outbox;
-    /** Of the streams that were last shown and that a new stream answers, by their labels. */
-    private final SequencedMap<String, Origin> origins = new LinkedHashMap<>();
+    /** Of the streams that were last shown or answered, by their labels. The mailbox has the others. */
+    private final SequencedMap<String, ReturnPath> returnPaths = new LinkedHashMap<>();
 
     private final PendingOpen pendingOpen;
     private final LabelledStreams labelledStreams;
@@ -101,9 +108,31 @@ final class MailboxBinding implements DestinationBinding, Reader {
 
     @Override
     public @Nullable Recipient answerTo(String label) throws Rejection {
-        Origin origin = origins.get(label);
-        if (origin == null) return null;
-        return origin.replyTo == null ? new Recipient.Online(origin.from) : Recipient.parse(origin.replyTo);
+        ReturnPath path = returnPaths.get(label);
+        if (path == null) return null;
+
+        return path.replyTo == null ? new Recipient.Online(path.from) : Recipient.parse(path.replyTo);
+    }
+
+    @Override
+    public boolean outlivesItsStream(String label) {
+        ReturnPath path = returnPaths.get(label);
+        return path != null && path.outlivesStream;
+    }
+
+    boolean knowsReturnPathOf(String label) {
+        return returnPaths.containsKey(label);
+    }
+
+    /** Has {@link #answerTo} know that stream again, if the mailbox does. One of the two callbacks follows. */
+    void findReturnPathOf(String label, Runnable then, Consumer<StorageFailure> onFailure) {
+        cursor.findOrigin(
+                label,
+                origin -> {
+                    origin.ifPresent(it -> noteOrigin(label, it));
+                    then.run();
+                },
+                onFailure);
     }
 
     @Override
@@ -113,8 +142,8 @@ final class MailboxBinding implements DestinationBinding, Reader {
 
     @Override
     public byte[] ticketOf(String label) {
-        Origin origin = origins.get(label);
-        return origin == null ? new byte[0] : origin.ticket;
+        ReturnPath path = returnPaths.get(label);
+        return path == null ? new byte[0] : path.ticket;
     }
 
     @Override
@@ -180,10 +209,10 @@ final class MailboxBinding implements DestinationBinding, Reader {
         if (again) line.put("again", true);
         StoredMessage.Posting posting = Objects.requireNonNull(stored.posting());
         line.put("stream_id", posting.streamId());
-        Origin origin = noteOrigin(stored, posting);
-        Object answers = posting.asked() != null ? posting.asked() : origin.answers;
+        ReturnPath path = noteOrigin(stored.stream(), new Origin(stored.from(), posting.header(), posting.isInDrop()));
+        Object answers = posting.asked() != null ? posting.asked() : path.answers;
         if (answers != null) line.put("answers", answers);
-        if (origin.replyTo != null) line.put("reply_to", origin.replyTo);
+        if (path.replyTo != null) line.put("reply_to", path.replyTo);
         if (posting.followsGap()) line.put("gap", true);
         if (posting.sentAt() > 0 && clock.isSynchronised())
             line.put("age", Math.max(0, clock.now() - posting.sentAt()));
@@ -257,23 +286,23 @@ final class MailboxBinding implements DestinationBinding, Reader {
         labelledStreams.onClosed(stream, reason);
     }
 
-    private Origin noteOrigin(StoredMessage stored, StoredMessage.Posting posting) {
-        Stream live = mailbox.liveStream(stored.stream());
-        LabelledStream sentOn = live == null ? null : labelledStreams.of(live);
-        boolean hasOtherLabel = sentOn != null && labelledStreams.named(stored.stream()) == null;
-        Origin origin = origins.get(stored.stream());
-        if (origin == null || !Arrays.equals(origin.header, posting.header())) {
-            Heading heading = Heading.of(posting.header(), stored.from());
-            origin = new Origin(
-                    stored.from(),
-                    posting.header(),
+    private ReturnPath noteOrigin(String label, Origin origin) {
+        ReturnPath path = returnPaths.get(label);
+        if (path == null || !Arrays.equals(path.header, origin.header())) {
+            Stream live = mailbox.liveStream(label);
+            LabelledStream sentOn =
+                    live == null || labelledStreams.named(label) != null ? null : labelledStreams.of(live);
+            Heading heading = Heading.of(origin.header(), origin.from());
+            path = new ReturnPath(
+                    origin.from(),
+                    origin.header(),
                     heading.replyTo().map(DropAddress::revealText).orElse(null),
                     heading.ticket(),
-                    outbox.labelAnsweredBy(heading, stored.from())
-                            .orElse(sentOn != null && hasOtherLabel ? sentOn.label() : null));
+                    outbox.labelAnsweredBy(heading, origin.from()).orElse(sentOn == null ? null : sentOn.label()),
+                    origin.isInDrop() || heading.replyTo().isPresent() || sentOn != null);
         }
-        if (posting.isInDrop() || origin.replyTo != null || hasOtherLabel) origins.putLast(stored.stream(), origin);
-        if (origins.size() > REMEMBERED_SENDERS) origins.pollFirstEntry();
-        return origin;
+        returnPaths.putLast(label, path);
+        if (returnPaths.size() > CACHED_RETURN_PATHS) returnPaths.pollFirstEntry();
+        return path;
     }
 }

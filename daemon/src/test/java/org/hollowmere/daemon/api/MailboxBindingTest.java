@@ -2,6 +2,7 @@ package org.hollowmere.daemon.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -11,7 +12,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.client.Client;
 import org.hollowmere.core.crypto.Address;
@@ -51,7 +54,7 @@ class MailboxBindingTest {
     void start(@TempDir Path data) throws Exception {
         daemon = LoneRouter.start(data);
         loop = daemon.loop();
-        mailboxes = new Mailboxes(loop, daemon.directory(), MIB, new Budget(MIB), new MailConverter());
+        mailboxes = new Mailboxes(loop, daemon.directory(), 8 * MIB, new Budget(MIB), new MailConverter());
         var opened = new CompletableFuture<Mailbox>();
         loop.execute(() -> mailboxes.open("box", Placement.ONE_COPY, opened::complete, opened::completeExceptionally));
         mailbox = opened.get();
@@ -160,5 +163,55 @@ class MailboxBindingTest {
                     case "equals" -> self == arguments[0];
                     default -> null;
                 });
+    }
+
+    @Test
+    void aStreamCanBeAnsweredUntilItIsAcknowledgedAndForAWhileAfter() throws Exception {
+        MailboxBinding reader = loop.submit(this::bindReader).get();
+        var ids = new ArrayList<String>();
+        while (ids.size() < 4200) {
+            loop.execute(() -> {
+                for (int i = 0; i < 600; i++)
+                    mailbox.onMessage(streamFromAPeer(), 0, new Message(new byte[1]), loop.now() + 600_000);
+            });
+            int wanted = ids.size() + 600;
+            Run.await("the messages", () -> {
+                loop.execute(reader::onFlushed);
+                return lines().size() == 1 + wanted;
+            });
+            lines().stream()
+                    .skip(1 + ids.size())
+                    .forEach(it -> ids.add(it.replaceAll(".*\"stream_id\":\"([^\"]+).*", "$1")));
+        }
+        var sender = new Recipient.Online(new Address(new byte[Address.SIZE]));
+        assertThat(whereTheAnswerGoes(reader, ids.get(0))).contains(sender);
+
+        loop.submit(() -> {
+                    for (String id : ids.subList(2, ids.size()))
+                        assertThatCode(() -> reader.ack(id, 0, new ApiReply(2, outputQueue, () -> null)))
+                                .doesNotThrowAnyException();
+                    return true;
+                })
+                .get();
+        Run.await("the replies", () -> lines().size() == 2 * ids.size() - 1);
+
+        assertThat(whereTheAnswerGoes(reader, ids.get(1))).as("unacknowledged").contains(sender);
+        assertThat(whereTheAnswerGoes(reader, ids.get(2)))
+                .as("acknowledged long ago")
+                .isEmpty();
+        assertThat(whereTheAnswerGoes(reader, ids.get(ids.size() - 4096))).contains(sender);
+    }
+
+    private Optional<Recipient> whereTheAnswerGoes(MailboxBinding reader, String label) throws Exception {
+        var found = new CompletableFuture<Optional<Recipient>>();
+        Runnable answer = () -> {
+            try {
+                found.complete(Optional.ofNullable(reader.answerTo(label)));
+            } catch (Rejection e) {
+                found.completeExceptionally(e);
+            }
+        };
+        loop.execute(() -> reader.findReturnPathOf(label, answer, found::completeExceptionally));
+        return found.get();
     }
 }

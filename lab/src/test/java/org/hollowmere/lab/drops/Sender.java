@@ -108,11 +108,11 @@ final class Sender implements Reactor, Outbox.Listener {
     }
 
     Sender(World world, Seed keys) {
-        this(world, new Outbox.Sender(keys, null));
+        this(world, new Outbox.Sender(keys, null, false));
     }
 
     Sender(World world, Owner as) {
-        this(world, new Outbox.Sender(as.keys, as.drop));
+        this(world, new Outbox.Sender(as.keys, as.drop, false));
     }
 
     private Sender(World world, Outbox.Sender as) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,7 @@ import org.hollowmere.mail.facts.Key;
 import org.hollowmere.mail.facts.Ledger;
 import org.hollowmere.mail.facts.LetterFeed;
 import org.hollowmere.mail.facts.MessageName;
+import org.hollowmere.mail.facts.Origin;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.Reading;
 import org.hollowmere.mail.facts.Rows;
@@ -167,6 +169,11 @@ public final class MailStore implements AutoCloseable {
                 begin();
                 return ledger.readersLabels(limit);
             });
+        }
+
+        /** As {@link Reading#originOf}. It asks no host. */
+        public Optional<Origin> originOf(String label) throws StorageFailure {
+            return checked(() -> reading.originOf(label));
         }
 
         /** The reader has been given it, and not only this pass. It does not wait. */

@@ -148,6 +148,7 @@ public final class Acks {
         long sentBy = Math.max(now + CLOCK_MILLIS, letter == null ? 0 : letter.sentAt());
         var entry = new Fact.Ack.Entry(stream, seq, exists ? Long.MAX_VALUE : sentBy, true);
         settleKeys(progress, new MessageName(stream, Math.min(seq, given)), seq);
+        onceWritten.add(() -> progress.origins().onAcknowledged(name));
         return new Resolved(Result.DONE, entry, letter == null ? null : letter.position());
     }
 

@@ -36,6 +36,7 @@ final class Progress {
     private final Table<Labelled> labelled;
     private final Table<Long> due;
     private final Table<Long> stuck;
+    private final Origins origins;
 
     Progress(Rows rows) {
         var space = new Table.Space(rows, () -> 0);
@@ -57,6 +58,7 @@ final class Progress {
         labelled = space.table(it -> List.of(it.label, it.stream), in -> new Labelled(in.number(), in.number()));
         due = space.numbers();
         stuck = space.numbers();
+        origins = new Origins(space, stream -> placeIn(stream).seq);
     }
 
     Place placeIn(long stream) {
@@ -109,6 +111,10 @@ final class Progress {
     void onLabelled(long label, long stream) {
         assert streamUnder(label) == null : "an ack under that label would cover two streams";
         labelled.add(new Labelled(label, stream));
+    }
+
+    Origins origins() {
+        return origins;
     }
 
     Table<Waiting> waiting() {

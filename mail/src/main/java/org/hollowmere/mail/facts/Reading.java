@@ -108,6 +108,16 @@ public final class Reading implements AutoCloseable {
         return reader.labels();
     }
 
+    /** Of the stream that this connection has been shown under that label or id, unless it has long been acknowledged. Any thread may ask. */
+    public Optional<Origin> originOf(String label) {
+        return ledger.think(_ -> {
+            Long stream = StreamLabels.isRouters(label)
+                    ? Long.valueOf(StreamLabels.numberOf(label))
+                    : progress.streamUnder(LabelUses.numberOf(label));
+            return Optional.ofNullable(stream).map(progress.origins()::of);
+        });
+    }
+
     /** The application has been given these. It empties the queue. */
     public void onGiven(Queue<MessageName> names) {
         ledger.change(facts -> {
@@ -183,6 +193,10 @@ public final class Reading implements AutoCloseable {
             if (step instanceof Step.Take take) {
                 progress.moveTo(take.place());
                 for (Showing it : take.showings()) showings.add(onShown(facts, it));
+                take.showings().stream()
+                        .map(it -> it.name().stream())
+                        .distinct()
+                        .forEach(it -> progress.origins().onShown(it, letter));
             }
             if (!progress.waiting().has(letter.stream())) continue;
             progress.waiting().remove(waiting);

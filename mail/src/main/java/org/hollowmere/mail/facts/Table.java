@@ -1,5 +1,6 @@
 package org.hollowmere.mail.facts;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
@@ -10,7 +11,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** A set of records in {@link Rows}, sorted by their fields. A field is a number, a flag, a position, a key or a name. */
+/** A set of records in {@link Rows}, sorted by their fields. A field is a number, a flag, a position, a key, a name or some bytes. */
 final class Table<R> {
     private static final int LONGEST_PAGE = 256;
 
@@ -41,6 +42,13 @@ final class Table<R> {
 
         MessageName name() {
             return new MessageName(number(), number());
+        }
+
+        byte[] bytes() {
+            int length = (int) number();
+            var padded = ByteBuffer.allocate(Math.ceilDiv(length, Long.BYTES) * Long.BYTES);
+            while (padded.hasRemaining()) padded.putLong(number());
+            return Arrays.copyOf(padded.array(), length);
         }
 
         long stamp() {
@@ -148,10 +156,18 @@ final class Table<R> {
                     row.add(it.began()).add(it.writer() ^ Long.MIN_VALUE).add(it.count() ^ Long.MIN_VALUE);
                 case Key it -> row.add(it.high()).add(it.low()).add(it.sentAt()).add(it.isInDrop() ? 1 : 0);
                 case MessageName it -> row.add(it.stream()).add(it.seq());
+                case byte[] it -> add(it, row);
                 default -> throw new IllegalArgumentException("no field: " + value.getClass());
             };
         }
         return row.build().toArray();
+    }
+
+    private static LongStream.Builder add(byte[] bytes, LongStream.Builder row) {
+        row.add(bytes.length);
+        var padded = ByteBuffer.wrap(Arrays.copyOf(bytes, Math.ceilDiv(bytes.length, Long.BYTES) * Long.BYTES));
+        while (padded.hasRemaining()) row.add(padded.getLong());
+        return row;
     }
 
     /** The least row that is above all with this prefix. */

@@ -64,8 +64,8 @@ public final class Outbox implements Sleep.Listener {
         void onClosed(Stream stream, Reason reason);
     }
 
-    /** Answers go to its own drop, which also has its passes. */
-    public record Sender(Seed keys, @Nullable HostedDrop ownDrop) {}
+    /** Answers go to its own drop, which also has its passes, or else to its address if it publishes that. */
+    public record Sender(Seed keys, @Nullable HostedDrop ownDrop, boolean publishes) {}
 
     final Host host;
     final Sender sender;
@@ -111,8 +111,9 @@ public final class Outbox implements Sleep.Listener {
         boolean isToDrop = stream instanceof DropStream; // Its letters name the sender's drop anyway.
         Optional<DropAddress> replyTo =
                 Optional.ofNullable(sender.ownDrop).filter(_ -> !isToDrop).map(HostedDrop::address);
-        byte[] ticket =
-                isToDrop || replyTo.isPresent() ? Heading.ticket(sender.keys, stream.peer(), label) : new byte[0];
+        byte[] ticket = isToDrop || replyTo.isPresent() || sender.publishes
+                ? Heading.ticket(sender.keys, stream.peer(), label)
+                : new byte[0];
         return new Heading(replyTo, ticket, answers);
     }
 
