@@ -22,7 +22,7 @@ import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.mail.file.FileConverter;
 import org.hollowmere.mail.file.OneCopyStorage;
-import org.hollowmere.mail.file.Scratch;
+import org.hollowmere.mail.file.ScratchSpace;
 import org.hollowmere.mail.file.SpoolingStorage;
 import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.Move;
@@ -57,6 +57,9 @@ final class MailFiles {
 
     /** Those whose token the disk has refused, each with that token. */
     private final Map<String, Plan> unsaved = new ConcurrentHashMap<>();
+
+    /** One for all runs of a mailbox with one copy, since a connection's rows may outlast its run. */
+    private final Map<String, ScratchSpace> indexSpaces = new ConcurrentHashMap<>();
 
     private final Consumer<String> onUnsaved;
 
@@ -94,6 +97,15 @@ final class MailFiles {
                 token,
                 salvages,
                 token == null || Files.notExists(unpublishedMark(name)));
+    }
+
+    ScratchSpace indexSpaceOf(Plan plan) throws Problem {
+        return plan.token == null ? indexSpaceBeside(plan.name) : ScratchSpace.in(directory.root());
+    }
+
+    private ScratchSpace indexSpaceBeside(String name) throws Problem {
+        Path file = directory.mailFile(name);
+        return indexSpaces.computeIfAbsent(name, _ -> ScratchSpace.beside(file));
     }
 
     FileMail openOneCopy(Plan plan) throws Problem, StorageFailure {
@@ -143,7 +155,7 @@ final class MailFiles {
         }
         if (Files.exists(file)) hadAFile.add(name);
         converter.convertFile(file);
-        OneCopyStorage storage = OneCopyStorage.open(file, quotaBytes, isLost);
+        OneCopyStorage storage = OneCopyStorage.open(file, quotaBytes, isLost, indexSpaceBeside(name));
         hadAFile.add(name);
         try {
             if (Files.notExists(directory.hostsFile(name))) directory.markMailbox(name, true);
@@ -186,6 +198,7 @@ final class MailFiles {
     /** Its storage is closed. */
     synchronized void delete(String name) throws Problem, IOException {
         unsaved.remove(name);
+        indexSpaces.remove(name);
         directory.markMailbox(name, false);
         if (Files.exists(directory.hostsFile(name))) PrivateFiles.delete(directory.hostsFile(name));
         if (Files.exists(unpublishedMark(name))) PrivateFiles.delete(unpublishedMark(name));
@@ -224,7 +237,7 @@ final class MailFiles {
         String name = plan.name();
         boolean isBackup = Files.exists(directory.hostsFile(name)) && !directory.isMarkedAsMailbox(name);
         try (Storage here = SpoolingStorage.withLeftSpool(directory.mailFile(name), openOneCopy(name))) {
-            var move = new Move(new FileMail(here, converter), hosted, Scratch::new);
+            var move = new Move(new FileMail(here, converter), hosted, indexSpaceBeside(name)::newRows);
             StorageFailure refusal = move.run(() -> freeze(plan, token)).orElse(null);
             if (refusal != null && !isBackup && !move.hasEnded()) throw keepOneCopy(name, refusal);
             if (refusal != null) setAside(name, refusal);

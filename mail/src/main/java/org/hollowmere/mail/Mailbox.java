@@ -266,9 +266,9 @@ public final class Mailbox implements Destination.Listener {
 
     Optional<String> heldUpWarning() {
         return Optional.of("The mailbox " + plan.name()
-                        + " has mail that waits, since its hosts have no room to record what is shown."
-                        + " Acknowledge what you have been shown, or tell their operator.")
-                .filter(_ -> cursor != null && cursor.isHeldUp() && plan.token() != null);
+                        + " has mail that waits, since there is no room to record what is shown. Acknowledge what you have been shown, or "
+                        + (plan.token() == null ? "free some space on this disk." : "tell its hosts' operator."))
+                .filter(_ -> cursor != null && cursor.isHeldUp());
     }
 
     Optional<String> dropWarning() {

@@ -133,7 +133,7 @@ public final class MailboxCursor {
         onNews();
     }
 
-    /** Whether mail waits because the hosts refuse the facts that must be written before it is shown. */
+    /** Whether mail waits because there is no room to record that it is shown. */
     boolean isHeldUp() {
         return isHeldUp;
     }

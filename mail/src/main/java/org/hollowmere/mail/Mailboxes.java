@@ -20,7 +20,7 @@ import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.mail.file.FileConverter;
-import org.hollowmere.mail.file.Scratch;
+import org.hollowmere.mail.file.ScratchSpace;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.mail.send.Callers;
 import org.hollowmere.node.Budget;
@@ -301,10 +301,11 @@ public final class Mailboxes {
         Plan plan = mailbox.plan();
         Token token = plan.token();
         Callable<MailStore> loading = () -> {
+            ScratchSpace index = files.indexSpaceOf(plan);
             MailStorage storage = token == null || caller == null
                     ? files.openOneCopy(plan)
                     : files.openHosted(plan, token, caller.network(), caller.hangUp());
-            var store = new MailStore(storage, Scratch::new);
+            var store = new MailStore(storage, index::newRows);
             openStores.add(store);
             return store;
         };

@@ -1,12 +1,14 @@
 package org.hollowmere.mail.box;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import org.hollowmere.core.stream.Receipt;
@@ -31,6 +33,9 @@ public final class FileMail implements MailStorage {
 
     /** A label is needed for so long after its last use. */
     private static final long LABEL_MILLIS = Duration.ofDays(9).toMillis();
+
+    /** Each takes far more in the index than a short one does in the file. */
+    private static final int MESSAGES_PER_PAGE = 4096;
 
     private final Storage file;
     private final Converter converter;
@@ -81,6 +86,11 @@ public final class FileMail implements MailStorage {
     @Override
     public void beginEpoch(long began) throws StorageFailure {
         file.beginEpoch(began);
+    }
+
+    @Override
+    public boolean hasRoomForIndex() throws StorageFailure {
+        return file.hasRoomForIndex();
     }
 
     @Override
@@ -254,8 +264,19 @@ public final class FileMail implements MailStorage {
         private @Nullable Position afterOthers = Position.START;
         private Position afterOwn = Position.START;
 
+        private final Queue<StoredLetter> listed = new ArrayDeque<>();
+
         @Override
         public List<StoredLetter> next() throws StorageFailure {
+            if (listed.isEmpty()) listed.addAll(list());
+            var page = new ArrayList<StoredLetter>();
+            for (int messages = 0;
+                    messages < MESSAGES_PER_PAGE && !listed.isEmpty();
+                    messages += page.getLast().messages().size()) page.add(listed.remove());
+            return page;
+        }
+
+        private List<StoredLetter> list() throws StorageFailure {
             var letters = new ArrayList<StoredLetter>();
             while (letters.isEmpty() && afterOthers != null) {
                 Page page = file.list(Section.PARCELS, afterOthers);

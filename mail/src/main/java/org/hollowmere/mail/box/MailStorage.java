@@ -53,6 +53,11 @@ public interface MailStorage extends FactStore, AutoCloseable {
         return guess;
     }
 
+    /** Of a file: whether all its letters can be met at once. Otherwise only its reader meets them, page by page. */
+    default boolean hasRoomForIndex() throws StorageFailure {
+        return true;
+    }
+
     /** Only hosts can keep one. */
     default Optional<? extends Drop> drop() {
         return Optional.empty();

@@ -149,6 +149,12 @@ public final class MailStore implements AutoCloseable {
         /** The next few messages; none if the reader has seen all that can be shown for now. */
         public List<Shown> read(long networkTime) throws StorageFailure {
             return inTurn(readings, () -> {
+                if (scratch.isShortOfRoom())
+                    throw new StorageFailure(
+                            StorageFailure.Kind.DISK_FULL,
+                            "No disk has room for the index of more mail.",
+                            "Acknowledge what you have been shown, or free some space on the router's disk.");
+
                 begin();
                 long elapsed =
                         Futures.since(startedAt).toMillis(); // First, so that a pause can only make the start later.
@@ -241,6 +247,7 @@ public final class MailStore implements AutoCloseable {
     private @Nullable LetterFeed unindexed;
 
     private volatile boolean isIndexed;
+    private volatile boolean lacksRoomForIndex;
 
     /** A reader meets the oldest letters itself, so they need not be fetched twice. */
     private volatile boolean hasHadReader;
@@ -300,7 +307,7 @@ public final class MailStore implements AutoCloseable {
         checked(() -> {
             ledger.list(false);
             quota.onLoaded();
-            if (!storage.isRemote()) index();
+            if (!storage.isRemote()) indexIfThereIsRoom();
             else if (!hasHadReader) meetUntil(hasErased -> !hasErased);
             return sweep(!storage.isRemote());
         });
@@ -348,6 +355,11 @@ public final class MailStore implements AutoCloseable {
     /** Frees the room of what is acknowledged. Returns whether it has erased a letter. */
     public boolean sweep(boolean asksThirdHost) throws StorageFailure {
         hasSweepDue = false;
+        if (lacksRoomForIndex)
+            checked(() -> {
+                indexIfThereIsRoom();
+                return true;
+            });
         if (!ledger.hasListed()) checked(() -> ledger.list(false));
         boolean hasErased = sweepWhatIsMet(asksThirdHost);
         List<MessageName> sought = List.copyOf(unmet);
@@ -436,6 +448,11 @@ public final class MailStore implements AutoCloseable {
 
     private boolean holds(@Nullable Position letter) throws StorageFailure {
         return letter == null || storage.find(List.of(letter)).get(letter) instanceof FactStore.Finding.Stored;
+    }
+
+    private void indexIfThereIsRoom() throws StorageFailure {
+        lacksRoomForIndex = !isIndexed && !storage.hasRoomForIndex();
+        if (!lacksRoomForIndex) index();
     }
 
     /** Meets all letters of a file, once its facts are known. From then on each new one is met as it is stored. */

@@ -65,6 +65,9 @@ public interface Storage extends Records, AutoCloseable {
     /** Raises {@link #newestEpoch} to that second. It is durable with the next change. */
     void beginEpoch(long began) throws StorageFailure;
 
+    /** Whether the index of all its records would fit. */
+    boolean hasRoomForIndex() throws StorageFailure;
+
     /** Whether it is of no more use until it is opened anew. It does not wait. */
     default boolean hasFailed() {
         return false;

@@ -126,6 +126,14 @@ final class Facts {
         }
     }
 
+    /** Of a file's letter that is erased. Its keys are done, so what followed from its order matters no more. */
+    void forgetPicksOf(Position letter) {
+        for (Inventory.Held held : inventory.keysOf(letter)) {
+            for (Copy copy : copiesOf(held.key())) if (copy.letter.equals(letter)) copies.remove(copy);
+            names.remove(new Named(held.name(), held.key()));
+        }
+    }
+
     /** Returns what {@link #onListed} needs. */
     long beginListing() {
         return ++clock;

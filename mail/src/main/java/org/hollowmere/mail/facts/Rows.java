@@ -1,10 +1,6 @@
 package org.hollowmere.mail.facts;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * A sorted set of rows of numbers, each with a stamp. All that a mailbox knows in one run is kept so, which lets a router keep it
@@ -36,34 +32,11 @@ public interface Rows extends AutoCloseable {
         return false;
     }
 
+    /** Whether all that is left of its room should go to acks. */
+    default boolean isShortOfRoom() {
+        return false;
+    }
+
     @Override
     default void close() {}
-
-    final class InMemory implements Rows {
-        private final NavigableMap<long[], Long> rows = new TreeMap<>(Arrays::compare);
-
-        @Override
-        public boolean add(long[] fields, long stamp) {
-            return rows.putIfAbsent(fields, stamp) == null;
-        }
-
-        @Override
-        public void remove(long[] fields) {
-            rows.remove(fields);
-        }
-
-        @Override
-        public List<Row> between(long[] from, long[] to, int limit) {
-            var found = new ArrayList<Row>();
-            for (var row : rows.subMap(from, to).entrySet()) {
-                if (found.size() == limit) break;
-                found.add(new Row(row.getKey(), row.getValue()));
-            }
-            return found;
-        }
-
-        public int size() {
-            return rows.size();
-        }
-    }
 }

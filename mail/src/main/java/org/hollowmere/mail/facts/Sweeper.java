@@ -167,7 +167,12 @@ public final class Sweeper {
         ledger.write(asFacts(List.copyOf(round.acks), List.copyOf(round.keys)));
         if (!round.letters.isEmpty())
             ledger.store().erase(round.letters.stream().map(Header::position).toList());
-        ledger.change(facts -> round.letters.forEach(facts.inventory()::onErased));
+        ledger.change(facts -> {
+            for (Header letter : round.letters) {
+                if (ledger.isOneCopy()) facts.forgetPicksOf(letter.position());
+                facts.inventory().onErased(letter);
+            }
+        });
         if (!round.parts.isEmpty()) ledger.store().eraseText(round.parts);
     }
 

@@ -41,7 +41,7 @@ public final class Import implements Closeable {
         this.file = file;
         draft = file.resolveSibling(file.getFileName() + "-converting");
         deleteDraft();
-        store = LocalStore.open(draft, LocalRecords::verify);
+        store = LocalStore.open(draft, LocalRecords::verify, _ -> 0);
     }
 
     /** In the order in which they are to be shown. */

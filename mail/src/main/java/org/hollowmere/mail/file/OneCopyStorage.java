@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.Continuity;
 import org.hollowmere.mail.box.Storage;
@@ -33,7 +34,7 @@ import org.sqlite.SQLiteException;
  */
 public final class OneCopyStorage implements Storage {
     /** Even erasing goes through SQLite's journal, so a mailbox that filled its disk could never be emptied. */
-    private static final long KEPT_FREE_BYTES = 3 << 19;
+    static final long KEPT_FREE_BYTES = 3 << 19;
 
     private static final int PAGE_BYTES = 1 << 20;
     public static final String SALVAGE = " Or open the mailbox with \"salvage\": true, which keeps what is intact.";
@@ -52,13 +53,16 @@ public final class OneCopyStorage implements Storage {
     private final Path file;
     private final LocalStore store;
     private final Witness witness;
+    private final ScratchSpace index;
     private final long quotaBytes;
     /** As it is to be written next, but for its count. */
     private volatile Stamp stamp;
     /** What the file's stamp may be. There are two after a commit that has failed. */
     private List<Stamp> onDisk;
 
-    private OneCopyStorage(Path file, LocalStore store, long quotaBytes) throws IOException, Malformed {
+    private OneCopyStorage(Path file, LocalStore store, long quotaBytes, ScratchSpace index)
+            throws IOException, Malformed {
+        this.index = index;
         this.file = file;
         this.store = store;
         this.quotaBytes = quotaBytes;
@@ -67,17 +71,24 @@ public final class OneCopyStorage implements Storage {
         onDisk = List.of(stamp);
     }
 
+    /** One that holds no room for an index. */
+    public static OneCopyStorage open(Path file, long quotaBytes, boolean wasLost) throws StorageFailure {
+        return open(file, quotaBytes, wasLost, ScratchSpace.temporary());
+    }
+
     /**
      * It reads and checks the whole file, and makes one if there is none.
      *
      * @param wasLost whether there ought to be one. An empty one in its place is the oldest of copies.
+     * @param index mail is stored only if this holds room for reading it
      */
-    public static OneCopyStorage open(Path file, long quotaBytes, boolean wasLost) throws StorageFailure {
+    public static OneCopyStorage open(Path file, long quotaBytes, boolean wasLost, ScratchSpace index)
+            throws StorageFailure {
         return explaining(file, () -> {
             if (Database.isAbsent(file)) prepareForNewFile(file, wasLost);
-            LocalStore store = LocalStore.open(file, LocalRecords::verify);
+            LocalStore store = LocalStore.open(file, LocalRecords::verify, IndexSize::of);
             try {
-                var storage = new OneCopyStorage(file, store, quotaBytes);
+                var storage = new OneCopyStorage(file, store, quotaBytes, index);
                 storage.begin();
                 return storage;
             } catch (IOException | Malformed e) {
@@ -119,6 +130,7 @@ public final class OneCopyStorage implements Storage {
         if (Files.notExists(file)) return;
         var witness = new Witness(file);
         witness.giveUpFile();
+        Files.deleteIfExists(ScratchSpace.heldFileOf(file));
         Files.deleteIfExists(RollbackJournal.of(file));
         PrivateFiles.delete(file);
         witness.delete();
@@ -168,6 +180,11 @@ public final class OneCopyStorage implements Storage {
         stamp = stamp.withEpoch(began);
     }
 
+    @Override
+    public synchronized boolean hasRoomForIndex() {
+        return index.hold(store.weight()) || index.hasRoomFor(store.weight());
+    }
+
     /** It takes two commits, so that a start knows a batch whose first ended too late. */
     @Override
     public synchronized void append(
@@ -176,7 +193,11 @@ public final class OneCopyStorage implements Storage {
         retractUnconfirmed();
         explaining(file, () -> {
             List<Entry> entries = entriesOf(parcels);
-            requireRoomFor(entries.stream().mapToLong(Entry::size).sum());
+            requireRoomFor(
+                    entries.stream().mapToLong(Entry::size).sum(),
+                    Stream.concat(parcels.stream(), labels.stream())
+                            .mapToLong(IndexSize::of)
+                            .sum());
             List<Position> positions =
                     parcels.stream().map(it -> it.name().position()).toList();
             stamp = stamp.storing(positions, networkTime);
@@ -331,12 +352,14 @@ public final class OneCopyStorage implements Storage {
         return entries;
     }
 
-    private void requireRoomFor(long bytes) throws IOException, StorageFailure {
+    private void requireRoomFor(long bytes, long indexBytes) throws IOException, StorageFailure {
         if (store.bytesOf(LocalRecords.box(Section.PARCELS)) + bytes > quotaBytes) {
             throw new StorageFailure(Kind.OVER_QUOTA, "The mailbox has reached its quota.", "Read its mail.");
         }
         // Half is left for the journal, and for pages that are not full.
-        if (2 * bytes + KEPT_FREE_BYTES > store.freeBytes()) throw cannotUse(file, "its disk is full");
+        long needed = 2 * bytes + KEPT_FREE_BYTES;
+        if (needed > store.freeBytes() || !index.hold(store.weight() + indexBytes) || needed > store.freeBytes())
+            throw cannotUse(file, "its disk is full");
     }
 
     /** The witness is ahead of the file until a new stamp is written, so a crash erases no evidence of a restore. */

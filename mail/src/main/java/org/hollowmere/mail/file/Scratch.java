@@ -1,52 +1,60 @@
 package org.hollowmere.mail.file;
 
+import org.hollowmere.core.garlic.Slot;
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Properties;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.hollowmere.mail.facts.Rows;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
-import org.sqlite.JDBC;
 
 /**
- * Rows that last for one run of a mailbox, or one connection. A few are kept on the heap. More go to SQLite, which keeps what is beyond
- * 2 MB in a temporary file without a name. If that fails they may be wrong, so every later use fails too.
+ * Rows that last for one run of a mailbox, or one connection. They are a B+ tree whose inner nodes are a map on the heap. The leaves that
+ * were last used are there too, and the others in a {@link ScratchSpace}. If that fails the rows may be wrong, so every later use fails too.
  */
 public final class Scratch implements Rows {
-    private static final int MAX_ON_HEAP = 4096;
+    static final int CACHE_BYTES = 2 << 20;
 
-    private record Spilled(
-            Connection connection, PreparedStatement add, PreparedStatement remove, PreparedStatement between) {}
+    /** It has a page, or a slot, or both if the two are the same. */
+    private static final class Leaf {
+        @Nullable
+        SortedPage page;
 
-    private Rows.InMemory few = new Rows.InMemory();
-    private @Nullable Spilled spilled;
-    private volatile @Nullable String failure;
-
-    /** A database with those tables, which is gone once it is closed. */
-    public static Connection connect(List<String> schema) throws SQLException {
-        Connection opened = JDBC.createConnection("jdbc:sqlite:file:", new Properties());
-        try (var statement = opened.createStatement()) {
-            statement.execute("PRAGMA journal_mode = OFF");
-            statement.execute("PRAGMA secure_delete = ON");
-            for (String command : schema) statement.execute(command);
-        }
-        opened.setAutoCommit(false);
-        return opened;
+        ScratchSpace.@Nullable Slot slot;
     }
 
-    /** Of such a database. */
+    private final ScratchSpace space;
+    /** By the least key that each may have. */
+    private final NavigableMap<byte[], Leaf> leaves = new TreeMap<>(Arrays::compareUnsigned);
+    /** Those with a page, the least recently used first. */
+    private final SequencedSet<Leaf> cached = new LinkedHashSet<>();
+
+    private volatile @Nullable String failure;
+
+    public Scratch() {
+        this(ScratchSpace.temporary());
+    }
+
+    Scratch(ScratchSpace space) {
+        this.space = space;
+    }
+
+    /** Of an index that cannot be kept. */
     public static StorageFailure failure(@Nullable String why) {
         return new StorageFailure(
                 StorageFailure.Kind.DISK_FULL,
                 "Cannot keep a mailbox's index: " + why + ".",
-                "Check that /var/tmp, or the folder that TMPDIR names, has free space.");
+                "Acknowledge what you have been shown, or free some space on the router's disk.");
     }
 
     @Override
@@ -55,85 +63,116 @@ public final class Scratch implements Rows {
     }
 
     @Override
+    public boolean isShortOfRoom() {
+        return space.isShort();
+    }
+
+    @Override
     public synchronized boolean add(long[] fields, long stamp) {
-        try {
-            if (spilled() == null && few.size() >= MAX_ON_HEAP) spill();
-            if (spilled == null) return few.add(fields, stamp);
-            spilled.add.setBytes(1, bytes(fields));
-            spilled.add.setLong(2, stamp);
-            return spilled.add.executeUpdate() > 0;
-        } catch (SQLException e) {
-            throw fail(e);
+        requireSound();
+        byte[] key = bytes(fields);
+        byte[] value = bytes(new long[] {stamp});
+        if (key.length + value.length > SortedPage.MAX_ENTRY_BYTES)
+            throw new IllegalArgumentException("a row is too long");
+        if (leaves.isEmpty()) addLeaf(new byte[0], new SortedPage());
+
+        while (true) {
+            Leaf leaf = leaves.floorEntry(key).getValue();
+            SortedPage page = pageOf(leaf);
+            int found = page.find(key);
+            if (found >= 0) return false;
+
+            freeSlot(leaf);
+            if (page.insert(-found - 1, key, value)) return true;
+
+            // Rows often come in their order, and would leave each page half empty.
+            SortedPage later = -found - 1 == page.size() ? new SortedPage() : page.split();
+            addLeaf(later.size() == 0 ? key : later.key(0), later);
         }
     }
 
     @Override
     public synchronized void remove(long[] fields) {
-        Spilled table = spilled();
-        try {
-            if (table == null) {
-                few.remove(fields);
-            } else {
-                table.remove.setBytes(1, bytes(fields));
-                table.remove.executeUpdate();
-            }
-        } catch (SQLException e) {
-            throw fail(e);
-        }
+        requireSound();
+        byte[] key = bytes(fields);
+        Map.Entry<byte[], Leaf> at = leaves.floorEntry(key);
+        if (at == null) return;
+
+        SortedPage page = pageOf(at.getValue());
+        int found = page.find(key);
+        if (found < 0) return;
+
+        freeSlot(at.getValue());
+        page.remove(found);
+        Map.Entry<byte[], Leaf> before = page.isSparse() ? leaves.lowerEntry(at.getKey()) : null;
+        if (before == null || !(page.size() == 0 || pageOf(before.getValue()).absorb(page))) return;
+
+        if (page.size() > 0) freeSlot(before.getValue());
+        cached.remove(leaves.remove(at.getKey()));
     }
 
     @Override
     public synchronized List<Row> between(long[] from, long[] to, int limit) {
-        Spilled table = spilled();
-        if (table == null) return few.between(from, to, limit);
-        try {
-            table.between.setBytes(1, bytes(from));
-            table.between.setBytes(2, bytes(to));
-            table.between.setInt(3, limit);
-            try (ResultSet found = table.between.executeQuery()) {
-                var rows = new ArrayList<Row>();
-                while (found.next()) rows.add(new Row(fields(found.getBytes(1)), found.getLong(2)));
-                return rows;
+        requireSound();
+        byte[] first = bytes(from);
+        byte[] end = bytes(to);
+        var rows = new ArrayList<Row>();
+        for (Map.Entry<byte[], Leaf> at = leaves.floorEntry(first);
+                at != null && rows.size() < limit && Arrays.compareUnsigned(at.getKey(), end) < 0;
+                at = leaves.higherEntry(at.getKey())) {
+            SortedPage page = pageOf(at.getValue());
+            int found = page.find(first);
+            for (int i = found < 0 ? -found - 1 : found; i < page.size(); i++) {
+                if (rows.size() == limit || page.compare(i, end) >= 0) return rows;
+
+                rows.add(new Row(fields(page.key(i)), fields(page.value(i))[0]));
             }
-        } catch (SQLException e) {
-            throw fail(e);
         }
+        return rows;
     }
 
     @Override
     public synchronized void close() {
         failure = "the mailbox has been closed";
-        few = new Rows.InMemory();
+        leaves.values().forEach(this::freeSlot);
+        leaves.clear();
+        cached.clear();
+    }
+
+    private void requireSound() {
+        String why = failure;
+        if (why != null) throw new Failed(failure(why));
+    }
+
+    private void addLeaf(byte[] least, SortedPage page) {
+        var leaf = new Leaf();
+        leaf.page = page;
+        leaves.put(least, leaf);
+        var _ = pageOf(leaf);
+    }
+
+    private SortedPage pageOf(Leaf leaf) {
         try {
-            if (spilled != null) spilled.connection.close();
-        } catch (SQLException _) {
-            // Nothing of it is kept.
+            if (leaf.page == null) leaf.page = new SortedPage(space.read(Objects.requireNonNull(leaf.slot)));
+            SortedPage page = leaf.page;
+            cached.addLast(leaf);
+            if (cached.size() > CACHE_BYTES / ScratchSpace.SLOT_BYTES) {
+                Leaf idlest = cached.removeFirst();
+                if (idlest.slot == null)
+                    idlest.slot =
+                            space.write(Objects.requireNonNull(idlest.page).bytes());
+                idlest.page = null;
+            }
+            return page;
+        } catch (IOException e) {
+            failure = Problem.describe(e);
+            throw new Failed(failure(failure));
         }
     }
 
-    private @Nullable Spilled spilled() {
-        String why = failure;
-        if (why != null) throw new Failed(failure(why));
-        return spilled;
-    }
-
-    private void spill() throws SQLException {
-        Connection opened = connect(List.of("CREATE TABLE rows (fields BLOB PRIMARY KEY, stamp) WITHOUT ROWID"));
-        spilled = new Spilled(
-                opened,
-                opened.prepareStatement("INSERT OR IGNORE INTO rows VALUES (?, ?)"),
-                opened.prepareStatement("DELETE FROM rows WHERE fields = ?"),
-                // With a bare parameter as its limit, SQLite would compile it anew for each use.
-                opened.prepareStatement(
-                        "SELECT * FROM rows WHERE fields >= ? AND fields < ? ORDER BY fields LIMIT +?"));
-        for (Row row : few.between(new long[0], new long[] {Long.MAX_VALUE}, MAX_ON_HEAP))
-            add(row.fields(), row.stamp());
-        few = new Rows.InMemory();
-    }
-
-    private Failed fail(SQLException cause) {
-        failure = String.valueOf(cause.getMessage());
-        return new Failed(failure(failure));
+    private void freeSlot(Leaf leaf) {
+        if (leaf.slot != null) space.free(leaf.slot);
+        leaf.slot = null;
     }
 
     /** They sort as the numbers do: each is a byte for its sign and length, and then its significant bytes. */

@@ -40,7 +40,7 @@ public final class SpoolingStorage implements Storage {
     private final long quotaBytes;
     private final Turns turns = new Turns();
 
-    /** Zeros that keep room on the disk for the spool's mail in the first file. */
+    /** Zeros that keep room on the disk for the spool's mail in the first file, and for its index. */
     private final Path ballast;
 
     private long ballastBytes;
@@ -112,6 +112,11 @@ public final class SpoolingStorage implements Storage {
     }
 
     @Override
+    public boolean hasRoomForIndex() throws StorageFailure {
+        return awaitWhole().hasRoomForIndex();
+    }
+
+    @Override
     public boolean hasFailed() {
         return failure != null;
     }
@@ -126,9 +131,8 @@ public final class SpoolingStorage implements Storage {
                 return;
             }
             long bytes = Stream.concat(parcels.stream(), labels.stream())
-                            .mapToLong(it -> LocalRecords.entry(it).size())
-                            .sum()
-                    * ROOM_PER_MAIL;
+                    .mapToLong(it -> ROOM_PER_MAIL * LocalRecords.entry(it).size() + IndexSize.of(it))
+                    .sum();
             try {
                 growBallast(bytes);
                 target.append(parcels, labels, deadlines, networkTime);

@@ -19,7 +19,7 @@ final class Run {
         this.hosts = hosts;
         view = hosts.new View();
         view.unheard = unheard;
-        ledger = new Ledger(view, new Rows.InMemory(), false, new Random(hosts.now), _ -> {});
+        ledger = new Ledger(view, new RowsInMemory(), false, new Random(hosts.now), _ -> {});
         sweeper = new Sweeper(ledger);
         reading = connect();
     }
@@ -29,7 +29,7 @@ final class Run {
         long since = hosts.now;
         shown.clear();
         asker = new Asker(since, 0);
-        reading = new Reading(ledger, new Rows.InMemory(), asker.connection(), it -> it.sentAt() > since);
+        reading = new Reading(ledger, new RowsInMemory(), asker.connection(), it -> it.sentAt() > since);
         return reading;
     }
 

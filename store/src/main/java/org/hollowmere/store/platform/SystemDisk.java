@@ -36,6 +36,8 @@ final class SystemDisk implements Disk {
 
     @Override
     public Connection openSqlite(Path file) throws SQLException {
-        return JDBC.createConnection("jdbc:sqlite:" + file.toUri().toASCIIString(), new Properties());
+        var settings = new Properties();
+        settings.setProperty("temp_store", "MEMORY"); // Or a large sort would put rows in /var/tmp.
+        return JDBC.createConnection("jdbc:sqlite:" + file.toUri().toASCIIString(), settings);
     }
 }

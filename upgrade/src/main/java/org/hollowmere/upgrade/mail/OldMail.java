@@ -250,6 +250,8 @@ final class OldMail {
     }
 
     static Connection connect(Path file, String options) throws SQLException {
-        return JDBC.createConnection("jdbc:sqlite:" + file.toUri().toASCIIString() + options, new Properties());
+        var settings = new Properties();
+        settings.setProperty("temp_store", "MEMORY");
+        return JDBC.createConnection("jdbc:sqlite:" + file.toUri().toASCIIString() + options, settings);
     }
 }

@@ -8,7 +8,6 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.StorageFailure;
@@ -17,7 +16,8 @@ import org.hollowmere.mail.file.OneCopyStorage;
 import org.hollowmere.mail.file.Stamp;
 import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.sqlite.RowScanner;
-import org.sqlite.JDBC;
+import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.sql.Database;
 
 /**
  * Salvages a file that {@link OldMail} cannot convert: it keeps the letters whose checksums are right, wherever they lie. The
@@ -57,12 +57,24 @@ final class OldMailSalvage {
         return hasLetter.get();
     }
 
+    /** The letters are sorted beside their file, since no other disk may see them. */
     private static void replace(Path file) throws IOException {
-        try (Connection sorted = JDBC.createConnection("jdbc:sqlite:file:", new Properties());
+        Path sorting = Path.of(file + "-sorting");
+        Database.erase(sorting);
+        PrivateFiles.createAnywhere(sorting, new byte[0]);
+        try {
+            replace(file, sorting);
+        } finally {
+            Database.erase(sorting);
+        }
+    }
+
+    private static void replace(Path file, Path sorting) throws IOException {
+        try (Connection sorted = OldMail.connect(sorting, "");
                 var statement = sorted.createStatement();
                 var draft = new Import(file)) {
             if (Files.exists(logOf(file))) moveLogIntoFile(file);
-            statement.execute("PRAGMA secure_delete = ON");
+            statement.execute("PRAGMA journal_mode = OFF");
             statement.execute("CREATE TABLE letters (id, stream, seq, sender, checksum, data, UNIQUE (id, checksum))");
             sorted.setAutoCommit(false);
             RowScanner.scan(file, COLUMNS, row -> {

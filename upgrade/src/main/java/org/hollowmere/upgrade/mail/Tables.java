@@ -7,13 +7,15 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.file.Scratch;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.JDBC;
 
-/** SQL tables that last for one upgrade, since a mailbox may have more keys than fit in memory. They are made at their first use. */
+/** SQL tables that last for one upgrade. They are off the heap, but on no disk. They are made at their first use. */
 final class Tables implements AutoCloseable {
     @FunctionalInterface
     interface Row<T> {
@@ -62,12 +64,23 @@ final class Tables implements AutoCloseable {
     }
 
     private PreparedStatement prepare(String sql) throws SQLException {
-        if (connection == null) connection = Scratch.connect(schema);
+        if (connection == null) connection = connect();
         PreparedStatement statement = statements.get(sql);
         if (statement == null) {
             statement = connection.prepareStatement(sql);
             statements.put(sql, statement);
         }
         return statement;
+    }
+
+    private Connection connect() throws SQLException {
+        Connection opened = JDBC.createConnection("jdbc:sqlite::memory:", new Properties());
+        try (var statement = opened.createStatement()) {
+            statement.execute("PRAGMA journal_mode = OFF");
+            statement.execute("PRAGMA temp_store = MEMORY");
+            for (String command : schema) statement.execute(command);
+        }
+        opened.setAutoCommit(false);
+        return opened;
     }
 }
