@@ -72,13 +72,12 @@ class MailboxIT {
 
     @Test
     void anAnswerIsTriedAgainAtTheSendersAddress() throws Exception {
-        String address = create(9);
+        String address = create(3);
         try (Client asker = NETWORK.connect(SENDER);
-                Client reader = NETWORK.connect(9)) {
+                Client reader = NETWORK.connect(3)) {
             asker.open("asker");
             Client.await(asker.send("question", address, Probe.make(1, 50)));
-            Client.await(asker.closeStream("question"));
-            assertThat(asker.next()).isEqualTo(new Event.Delivered("question", 0));
+            assertThat(Events.next(asker, Event.Delivered.class).seq()).isZero();
             reader.openMailbox("box");
             Event.Message question = take(reader, 1).getFirst();
 
@@ -87,6 +86,7 @@ class MailboxIT {
 
             Event.Message answer = Events.next(asker, Event.Message.class);
             assertThat(Probe.verify(answer.data())).isEqualTo(2);
+            assertThat(answer.stream()).isNotEqualTo("question");
             assertThat(asker.answers(answer)).isEqualTo("question");
         }
     }

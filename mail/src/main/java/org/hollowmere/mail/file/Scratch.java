@@ -1,6 +1,5 @@
 package org.hollowmere.mail.file;
 
-import org.hollowmere.core.garlic.Slot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
