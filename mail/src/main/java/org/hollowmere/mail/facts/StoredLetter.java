@@ -27,7 +27,7 @@ public record StoredLetter(
         boolean isPreviousStored,
         byte[] header,
         List<Part> messages) {
-    /** @param isErased whether a file has taken its text out, since it was acknowledged */
+    /** One message. It is erased if a file has taken its text out, since it was acknowledged. */
     public record Part(long seq, @Nullable Key key, byte[] data, boolean isErased) {
         public Part(long seq, @Nullable Key key, byte[] data) {
             this(seq, key, data, false);
