@@ -19,10 +19,10 @@ class SharedMachineIT {
     private final Path cards;
     private final Run machine = Run.program(
             "unshare",
-            "-rn",
+            "-rnm",
             "sh",
             "-c",
-            "ip link set lo up && ip address add 11.0.0.1 dev lo && echo up >&2 && exec sleep 600");
+            "mount -t tmpfs shm /dev/shm && ip link set lo up && ip address add 11.0.0.1 dev lo && echo up >&2 && exec sleep 600");
 
     SharedMachineIT(@TempDir Path work) throws Exception {
         this.work = work;
@@ -57,6 +57,21 @@ class SharedMachineIT {
         }
     }
 
+    /** As logind does to all of a user's files in memory. */
+    @Test
+    void norAfterALogout() throws Exception {
+        try (Run hidden = router("hidden")) {
+            hidden.awaitLine("Started");
+            try (Run logout = onTheMachine("find", "/dev/shm", "-mindepth", "1", "-delete")) {
+                logout.finish().succeeded();
+            }
+            try (Run relay = router("relay", "--relay")) {
+                relay.awaitLine("A router whose location is a secret");
+                assertThat(relay.finish().exitCode()).isEqualTo(2);
+            }
+        }
+    }
+
     @Test
     void aRelayKeepsNoHiddenRouterOffline() throws Exception {
         try (Run relay = router("relay", "--relay")) {
@@ -70,14 +85,21 @@ class SharedMachineIT {
 
     private Run router(String name, String... options) throws IOException {
         var command = new ArrayList<Object>(List.of(
+                LocalRouter.launcher().toAbsolutePath(), "router", "--data", work.resolve(name), "--bootstrap", cards));
+        command.addAll(List.of(options));
+        return onTheMachine(command.toArray());
+    }
+
+    private Run onTheMachine(Object... words) throws IOException {
+        var command = new ArrayList<Object>(List.of(
                 "nsenter",
                 "-U",
                 "-n",
+                "-m",
                 "--preserve-credentials",
                 "-t",
                 machine.process().pid()));
-        command.addAll(List.of(LocalRouter.launcher(), "router", "--data", work.resolve(name), "--bootstrap", cards));
-        command.addAll(List.of(options));
+        command.addAll(List.of(words));
         return Run.program(command.toArray());
     }
 }

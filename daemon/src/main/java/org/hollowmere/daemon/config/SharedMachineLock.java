@@ -4,15 +4,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
-import java.nio.file.OpenOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32;
-import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.text.BadSettings;
 import org.slf4j.LoggerFactory;
 
@@ -20,12 +18,19 @@ import org.slf4j.LoggerFactory;
  * Keeps a relay from starting beside the same user's hidden router. A reboot would restart both, and anyone can see a
  * relay restart. It is the relay that gives way, so that no address is ever kept offline.
  *
- * <p>Each router holds a shared lock on a range of one empty file in memory. The range stands for its role, its network
- * namespace and the IP addresses that it listens on, so a test network on one machine is not refused. Closing a file
- * gives up all of a process's locks on it, so the routers that one application embeds share the lock of the first.
+ * <p>Each router holds a shared lock on a range of bytes, and looks for others' in the kernel's list of locks. The range stands
+ * for its role, its network namespace and the IP addresses that it listens on, so a test network on one machine is not refused.
+ * The file is one of the process's own, which nobody can delete and which leaves no trace. Closing a file gives up all of a
+ * process's locks on it, so the routers that one application embeds share the lock of the first.
  */
 public final class SharedMachineLock {
     private static final int ADDRESS_BITS = 28;
+    private static final Path SELF = Path.of("/proc/self");
+
+    /** A line of /proc/locks, with the process and the first and last byte. */
+    private static final Pattern SHARED_LOCK =
+            Pattern.compile("\\d+: POSIX +ADVISORY +READ +(\\d+) \\S+ (\\d+) (\\d+)");
+
     private static final Closeable NOTHING = () -> {};
 
     private static Closeable held = NOTHING;
@@ -48,7 +53,7 @@ public final class SharedMachineLock {
 
     private static Closeable lock(Role role, Settings settings) throws BadSettings {
         try {
-            FileChannel file = open();
+            FileChannel file = FileChannel.open(SELF.resolve("oom_score"));
             try {
                 take(file, role.hidden(), settings.listen().getAddress());
                 return file;
@@ -63,18 +68,14 @@ public final class SharedMachineLock {
         }
     }
 
+    /** It locks before it looks, so that of two that start at once, one at least sees the other. */
     private static void take(FileChannel file, boolean hidden, InetAddress address) throws IOException, BadSettings {
-        boolean hasCompany;
-        try (FileLock _ = file.lock(0, 1, false)) { // Or one router's look would pass for a running router.
-            try (FileLock look = file.tryLock(start(!hidden, address), size(address), false)) {
-                hasCompany = look == null;
-            }
-            if (hasCompany && !hidden) {
-                throw new BadSettings(
-                        "A router whose location is a secret runs on this machine. A relay beside it would give that away at the next reboot.",
-                        "Run the relay on another machine. Or, if it is no secret where this machine's addresses are, add --public-location.");
-            }
-            file.lock(start(hidden, address), size(address), true);
+        file.lock(start(hidden, address), size(address), true);
+        boolean hasCompany = isHeldBySameUser(start(!hidden, address), size(address));
+        if (hasCompany && !hidden) {
+            throw new BadSettings(
+                    "A router whose location is a secret runs on this machine. A relay beside it would give that away at the next reboot.",
+                    "Run the relay on another machine. Or, if it is no secret where this machine's addresses are, add --public-location.");
         }
         if (hasCompany) {
             LoggerFactory.getLogger("router")
@@ -83,18 +84,23 @@ public final class SharedMachineLock {
         }
     }
 
-    private static FileChannel open() throws IOException {
-        Object user = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
-        Path path = Path.of("/dev/shm/hollowmere-" + user);
-        Set<OpenOption> options = Set.of(
-                StandardOpenOption.CREATE,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                LinkOption.NOFOLLOW_LINKS);
-        FileChannel file = FileChannel.open(path, options, PrivateFiles.OWNER_ONLY);
-        if (user.equals(Files.getAttribute(path, "unix:uid", LinkOption.NOFOLLOW_LINKS))) return file;
-        file.close();
-        throw new IOException(path + " is another user's");
+    private static boolean isHeldBySameUser(long start, long size) throws IOException {
+        Object user = Files.getAttribute(SELF, "unix:uid");
+        for (String line : Files.readAllLines(Path.of("/proc/locks"))) {
+            Matcher lock = SHARED_LOCK.matcher(line);
+            if (!lock.matches()) continue;
+            long first = Long.parseLong(lock.group(2));
+            boolean overlaps = first >> ADDRESS_BITS == start >> ADDRESS_BITS
+                    && first < start + size
+                    && Long.parseLong(lock.group(3)) >= start;
+            try {
+                if (overlaps && user.equals(Files.getAttribute(Path.of("/proc", lock.group(1)), "unix:uid")))
+                    return true;
+            } catch (NoSuchFileException | AccessDeniedException _) {
+                // It has ended, or is another user's.
+            }
+        }
+        return false;
     }
 
     private static long start(boolean hidden, InetAddress address) throws IOException {
