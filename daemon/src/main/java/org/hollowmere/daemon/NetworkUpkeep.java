@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.networkfile.NetworkFile;
@@ -20,6 +21,7 @@ import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.Text;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +39,7 @@ final class NetworkUpkeep implements AutoCloseable {
 
     private final Settings settings;
     private final KnownNetwork known;
-    private final boolean usesPackage;
+    private @Nullable NetworkFile unsaved;
     private boolean wasStranded;
     private long pauseMillis = LOOK_MILLIS;
     private volatile boolean closed;
@@ -48,12 +50,11 @@ final class NetworkUpkeep implements AutoCloseable {
             Problem problem = Text.problem("mirror_with_bridge");
             throw new BadSettings(problem.what(), problem.hint());
         }
-        usesPackage = !settings.testnet() && BootstrapFile.isAbsentOrPackaged(settings.bootstrap());
-        Optional<NetworkFile> packaged = usesPackage ? NetworkFiles.packaged() : Optional.empty();
-        // Cards of the operator's own choice may be those of another network, or the only ones that may see this
-        // router.
-        boolean hasOnlyCards = !BootstrapFile.isAbsentOrPackaged(settings.bootstrap())
-                && settings.network().file() == null;
+        // Cards of the operator's own choice may be another network's, or the only ones that may see this router.
+        boolean hasOwnCards = (settings.bootstrap() != null || !settings.testnet())
+                && BootstrapFile.hasOwnCards(settings.bootstrap(), new SodiumCrypto());
+        Optional<NetworkFile> packaged = settings.testnet() || hasOwnCards ? Optional.empty() : NetworkFiles.packaged();
+        boolean hasOnlyCards = hasOwnCards && settings.network().file() == null;
         Optional<NetworkFile> kept = hasOnlyCards ? Optional.empty() : directory.savedNetworkFile();
         known = settings.network().open(packaged, kept, settings.testnet(), new KnownNetwork.User() {
             @Override
@@ -67,14 +68,14 @@ final class NetworkUpkeep implements AutoCloseable {
     List<RouterInfo> cards(Crypto crypto) throws Problem {
         List<RouterInfo> listed = List.of();
         if (settings.bootstrap() != null) listed = BootstrapFile.read(settings.bootstrap(), crypto);
-        else if (usesPackage && settings.network().file() == null) listed = BootstrapFile.readPackaged(crypto);
+        else if (!settings.testnet() && settings.network().file() == null) listed = BootstrapFile.readPackaged(crypto);
         if (known.file().isEmpty()) return listed;
         return Stream.concat(listed.stream(), known.cards().stream()).distinct().toList();
     }
 
     /** Before the loop starts. */
     void start(RouterLoop loop, DataDirectory directory) {
-        known.keepIn(file -> save(file, directory));
+        known.keepIn(file -> save(file, directory, loop));
         known.handTo(loop.router());
         if (settings.network().allowsMirror()) loop.after(pauseMillis, () -> look(loop));
     }
@@ -85,15 +86,20 @@ final class NetworkUpkeep implements AutoCloseable {
         closed = true;
     }
 
-    private void save(NetworkFile file, DataDirectory directory) {
-        if (closed) return;
+    /** Until it is on the disk, the next start would trust the keepers of an older one. So it is tried again. */
+    private boolean save(NetworkFile file, DataDirectory directory, RouterLoop loop) {
+        if (closed) return false;
         try {
             directory.saveNetworkFile(file);
         } catch (IOException e) {
-            LOG.warn("Cannot save the network file: {}", Problem.describe(e));
+            if (!file.equals(unsaved)) LOG.warn("Cannot save the network file: {}", Problem.describe(e));
+            unsaved = file;
+            loop.execute(() -> loop.after(LOOK_MILLIS, () -> Thread.startVirtualThread(known::save)));
+            return false;
         }
         LOG.info("The network file is edition {}, which is good until {}", file.edition(), file.expiryDate());
         KnownNetwork.notices(file, Version.TEXT, 0).forEach(LOG::warn);
+        return true;
     }
 
     private void look(RouterLoop loop) {

@@ -36,9 +36,18 @@ public final class BootstrapFile {
         return cards;
     }
 
-    /** Whether the user has chosen no cards of their own. The packaged service names the package's list. */
-    public static boolean isAbsentOrPackaged(@Nullable Path named) {
-        return named == null || packagedLists().contains(named);
+    /** Whether that is where a package keeps its list. The packaged service names it, whatever it holds. */
+    public static boolean isPackaged(@Nullable Path named) {
+        return named != null && packagedLists().contains(named);
+    }
+
+    /**
+     * Whether the user has chosen cards of their own, given the list that they named. A package with a network file ships its
+     * list empty, so any card there is the user's.
+     */
+    public static boolean hasOwnCards(@Nullable Path named, Crypto crypto) throws Problem {
+        if (named != null) return !isPackaged(named) || !read(named, crypto).isEmpty();
+        return NetworkFiles.packaged().isPresent() && !readPackaged(crypto).isEmpty();
     }
 
     /** False if it cannot be read. {@link #read} then says why. */

@@ -74,6 +74,19 @@ class OptionsTest {
                 .isEqualTo("  h\u00e9?[2J\n  From a friend:");
     }
 
+    @Test
+    void aListOfCardsInTheFileWinsOverTheOneThatThePackagedServiceNames(@TempDir Path root) throws IOException {
+        String file = Files.writeString(root.resolve("router.toml"), "bootstrap = 'trusted$'")
+                .toString();
+
+        assertThat(parse("router", "--config", file, "--bootstrap", "/etc/hollowmere/bootstrap")
+                        .bootstrap())
+                .isEqualTo(root.resolve("trusted$"));
+        assertThat(parse("router", "--config", file, "--bootstrap", "/srv/cards")
+                        .bootstrap())
+                .isEqualTo(Path.of("/srv/cards"));
+    }
+
     private static Settings parse(String... arguments) {
         var command =
                 Main.commandLine(arguments[0]).parseArgs(arguments).subcommand().commandSpec();

@@ -224,11 +224,12 @@ public final class JournalistStore implements AutoCloseable {
         return profile.joining().on(network);
     }
 
-    private void keep(NetworkFile file) {
+    private boolean keep(NetworkFile file) {
         try {
             if (!networkFile().equals(Optional.of(file))) save(file, vault);
+            return true;
         } catch (Problem | IOException _) {
-            // It can be fetched again, and saving the peers reports a disk that fails.
+            return false; // It is offered again, and saving the peers reports a disk that fails.
         }
     }
 

@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.networkfile.NetworkFile;
@@ -38,7 +38,7 @@ public final class KnownNetwork {
     private final List<Mirror> namedMirrors;
     private final String version;
     private final User user;
-    private Consumer<NetworkFile> store = _ -> {};
+    private Predicate<NetworkFile> store = _ -> true;
     private @Nullable NetworkFile stored;
 
     /** The network's time when a router last knew it. This computer's clock is never used to warn. */
@@ -86,18 +86,17 @@ public final class KnownNetwork {
         if (newest.get() != null) networkTime = now;
     }
 
-    /** Hands {@code disk} the file now, and each newer one. */
-    public synchronized void keepIn(Consumer<NetworkFile> disk) {
+    /** Hands {@code disk} the file now, and each newer one. It answers whether it has stored it. */
+    public synchronized void keepIn(Predicate<NetworkFile> disk) {
         if (newest.get() == null) return;
         store = disk;
         save();
     }
 
-    /** Returns once the newest file has been stored. */
+    /** Hands the disk the newest file, unless it has stored that. */
     public synchronized void save() {
         NetworkFile file = newest.get();
-        if (file != null && !file.equals(stored)) store.accept(file);
-        stored = file;
+        if (file != null && !file.equals(stored) && store.test(file)) stored = file;
     }
 
     /** Has that router keep the file up to date. Call it on the router's thread, or before that starts. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +53,16 @@ class MirrorTest {
         assertThat(stored).containsExactly(keepers.file(2), keepers.file(3));
         assertThat(known.cards()).isEqualTo(keepers.file(3).listing().cards());
         assertThat(known.notices()).singleElement().asString().contains("Version 1.3", "this is 1.2");
+    }
+
+    @Test
+    void aFileThatCouldNotBeStoredIsOfferedUntilItIs() throws Exception {
+        KnownNetwork known = known();
+        var answers = new ArrayDeque<>(List.of(false, true, true));
+        known.keepIn(_ -> answers.remove());
+        known.save();
+        known.save();
+        assertThat(answers).hasSize(1);
     }
 
     @Test
