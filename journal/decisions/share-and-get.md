@@ -47,4 +47,3 @@ The fuzz target `shares` ran 1.6 million inputs with no finding. A PNG, JPEG, MP
 
 - Receiving in a browser, and sending to someone who waits.
 - Windows. The commands are refused there, since nobody has tried them.
-- `share` and `get` warn of a network that is too small to hide in, but do not ask, as `tip` does.

@@ -2,9 +2,14 @@ package org.hollowmere.attachment;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 
 /** A file to send. It is read several times, and never copied. */
 public interface Attachment {
+    /** A whole file is read in blocks of this size, at its multiples. */
+    int READ_BYTES = 256 << 10;
+
     String name();
 
     long length();
@@ -14,6 +19,22 @@ public interface Attachment {
 
     default Treatment treatment() {
         return Treatment.UNTOUCHED;
+    }
+
+    /** It may read all of the file. */
+    default byte[] sha256() throws IOException {
+        MessageDigest hash = newSha256();
+        for (long at = 0; at < length(); at += READ_BYTES)
+            hash.update(read(at, (int) Math.min(READ_BYTES, length() - at)));
+        return hash.digest();
+    }
+
+    static MessageDigest newSha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
     }
 
     default InputStream stream() {
@@ -54,6 +75,11 @@ public interface Attachment {
         @Override
         public byte[] read(long offset, int length) throws IOException {
             return content.read(offset, length);
+        }
+
+        @Override
+        public byte[] sha256() throws IOException {
+            return content.sha256();
         }
     }
 }

@@ -1,5 +1,7 @@
 package org.hollowmere.attachment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.text.Normalizer;
@@ -18,8 +20,8 @@ public final class FileNames {
     /** In UTF-8. It is what most file systems allow. */
     public static final int MAX_BYTES = 255;
 
-    /** Four bytes each at most, which leaves room for a number within any file system's 255. */
-    private static final int MAX_CHARACTERS = 60;
+    /** It leaves room for the numbers that part equal names. */
+    private static final int MAX_KEPT_BYTES = MAX_BYTES - 15;
 
     private static final int KEPT_ENDING = 12;
     /** All but letters, digits, marks and four signs; and the letters and marks that are drawn as nothing. */
@@ -27,11 +29,15 @@ public final class FileNames {
             "[[^\\p{L}\\p{Nd}\\p{M} ._-]\\u034f\\u115f\\u1160\\u17b4\\u17b5\\u180b-\\u180f\\ufe00-\\ufe0f"
                     + "\\x{e0100}-\\x{e01ef}]");
 
+    /** A number keeps its sign, as one that no command takes for an option. */
+    private static final String MINUS = "\u2212";
+
     private static final Pattern WINDOWS_DEVICE = Pattern.compile("(?i)(con|prn|aux|nul|com\\d|lpt\\d) ?(\\..*)?");
 
     private static final Pattern ENDING = Pattern.compile("(?i)(\\.tar)?\\.[a-z0-9]{1,5}$");
 
-    private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
+    private static final int MAX_DIGITS = 20;
+    private static final Pattern NUMBER = Pattern.compile("\\d{1," + MAX_DIGITS + "}");
 
     private FileNames() {}
 
@@ -42,7 +48,7 @@ public final class FileNames {
 
     /** As people count: file-2 comes before file-10. */
     public static int compare(String one, String other) {
-        return withLengthsOfNumbers(one).compareTo(withLengthsOfNumbers(other));
+        return sortKey(one).compareTo(sortKey(other));
     }
 
     /** For a browser, which keeps a list of what it has saved: the file's name if that is neutral, or else one that is. */
@@ -64,25 +70,38 @@ public final class FileNames {
         return result;
     }
 
-    /** It is cut to a letter's limit first, since normalising and trimming take time in the square of the length. */
+    /** It is cut roughly first, since normalising and trimming take time in the square of the length. */
     private static String harmless(String name) {
-        String whole = Normalizer.normalize(shortened(name, MAX_BYTES), Normalizer.Form.NFKC);
+        String whole = Normalizer.normalize(shortened(name, 4 * MAX_BYTES), Normalizer.Form.NFKC);
         String last = whole.substring(Math.max(whole.lastIndexOf('/'), whole.lastIndexOf('\\')) + 1);
-        String plain =
-                UNWANTED.matcher(last).replaceAll("_").replaceAll(" [ -]*", " ").replaceAll("^[ .-]+|[ .]+$", "");
+        String plain = UNWANTED.matcher(last)
+                .replaceAll("_")
+                .replaceAll("(?<= )-(?=\\d)", MINUS)
+                .replaceAll(" [ -]*", " ")
+                .replaceAll("^[ .-]+|[ .]+$", "");
         if (plain.isEmpty()) return "file";
-        return storable(shortened(WINDOWS_DEVICE.matcher(plain).matches() ? "_" + plain : plain, MAX_CHARACTERS));
+        return storable(shortened(WINDOWS_DEVICE.matcher(plain).matches() ? "_" + plain : plain, MAX_KEPT_BYTES));
     }
 
-    private static String withLengthsOfNumbers(String name) {
-        return NUMBER.matcher(name)
-                .replaceAll(number -> (char) ('0' + number.group().length()) + number.group());
+    private static String sortKey(String name) {
+        return NUMBER.matcher(name.toLowerCase(Locale.ROOT))
+                .replaceAll(number -> "0".repeat(MAX_DIGITS - number.group().length()) + number.group());
     }
 
-    private static String shortened(String name, int characters) {
-        if (name.codePointCount(0, name.length()) <= characters) return name;
-        return name.substring(0, name.offsetByCodePoints(0, characters - KEPT_ENDING - 1)) + "_"
-                + name.substring(name.offsetByCodePoints(name.length(), -KEPT_ENDING));
+    private static String shortened(String name, int maxBytes) {
+        if (bytesOf(name) <= maxBytes) return name;
+        String ending = "_" + name.substring(name.offsetByCodePoints(name.length(), -KEPT_ENDING));
+        int end = 0;
+        for (int room = maxBytes - bytesOf(ending); ; ) {
+            int next = name.offsetByCodePoints(end, 1);
+            room -= bytesOf(name.substring(end, next));
+            if (room < 0) return name.substring(0, end) + ending;
+            end = next;
+        }
+    }
+
+    private static int bytesOf(String text) {
+        return text.getBytes(UTF_8).length;
     }
 
     /** Without a UTF-8 locale, Java cannot name a file in anything but ASCII. */

@@ -54,9 +54,9 @@ public record LocalFile(Path path, long length, FileTime modified) implements At
         try (var channel = FileChannel.open(path)) {
             var bytes = ByteBuffer.allocate(count);
             while (bytes.hasRemaining()) {
-                if (channel.size() != length || channel.read(bytes, offset + bytes.position()) < 0)
-                    throw new FileChanged();
+                if (channel.read(bytes, offset + bytes.position()) < 0) throw new FileChanged();
             }
+            if (channel.size() != length) throw new FileChanged();
             return bytes.array();
         }
     }

@@ -19,6 +19,18 @@ class FileNamesTest {
     }
 
     @Test
+    void soIsALongNameThatFitsADisk() {
+        List<String> names =
+                List.of("Minutes of the board ".repeat(10) + "2024-03-12 approved copy.txt", "議".repeat(78) + ".txt");
+        assertThat(FileNames.harmless(names)).isEqualTo(names);
+    }
+
+    @Test
+    void aNumberKeepsItsSign() {
+        assertThat(FileNames.harmless(List.of("change -500.txt"))).containsExactly("change \u2212500.txt");
+    }
+
+    @Test
     void knownMaliciousNamesAreMadeHarmless() {
         assertThat(FileNames.harmless(List.of(
                         "../../.ssh/authorized_keys",
@@ -54,7 +66,7 @@ class FileNamesTest {
     void aNameOfAnyLengthIsDealtWith() {
         assertThat(FileNames.harmless(
                         List.of("a" + ".".repeat(10_000_000) + "pdf", "a" + "\u0301\u0316".repeat(5_000_000) + ".pdf")))
-                .allMatch(name -> name.length() == 60 && name.endsWith(".pdf"));
+                .allMatch(name -> name.getBytes(UTF_8).length <= 240 && name.endsWith(".pdf"));
     }
 
     @Test

@@ -38,7 +38,7 @@ final class CleanerProcess implements AutoCloseable {
             // Whatever other loggers are on the class path, PDFBox's complaints must go where they are heard.
             "-Dorg.apache.commons.logging.LogFactory=org.apache.commons.logging.impl.LogFactoryImpl",
             "-Dorg.apache.commons.logging.Log=org.apache.commons.logging.impl.Jdk14Logger",
-            // A cleaned archive must not depend on where it was made.
+            // A cleaned copy must not depend on where it was made.
             "-Duser.timezone=UTC");
 
     private final Scratch scratch;
@@ -92,10 +92,11 @@ final class CleanerProcess implements AutoCloseable {
                 copies.getLast().fill(output);
             }
             return new Screening(report, version, List.copyOf(copies));
-        } catch (IOException | IllegalArgumentException _) {
+        } catch (IOException | IllegalArgumentException | OutOfMemoryError e) {
             copies.forEach(CleanedCopy::close);
+            boolean isTooLarge = timedOut || e instanceof OutOfMemoryError;
             return new Screening(
-                    Report.of(timedOut ? Verdict.TOO_LARGE : Verdict.NOT_CLEANED, format), version, List.of());
+                    Report.of(isTooLarge ? Verdict.TOO_LARGE : Verdict.NOT_CLEANED, format), version, List.of());
         }
     }
 

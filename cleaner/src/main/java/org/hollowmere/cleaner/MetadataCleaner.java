@@ -20,19 +20,23 @@ public final class MetadataCleaner implements Screener {
     private final Set<CleanerProcess> running = ConcurrentHashMap.newKeySet();
 
     @Override
-    public Screening screen(long length, InputStream content) throws IOException {
-        return read(length, content, true);
+    public Screening screen(String name, long length, InputStream content) throws IOException {
+        return read(name, length, content, true);
     }
 
     /** For an original that is to be sent whatever it gives away: only its ending and its version are found. */
     public Screening identify(long length, InputStream content) throws IOException {
-        return read(length, content, false);
+        return read("", length, content, false);
     }
 
     @Override
     public Optional<Screening> checkAgainst(List<Screening> all, Screening file, Attachment sent) throws IOException {
-        var names = new LinkedHashSet<String>();
-        for (Screening other : all) names.addAll(NameSearch.namesIn(other.findings()));
+        return checkFor(all.stream().flatMap(other -> other.findings().stream()).toList(), file, sent);
+    }
+
+    /** As {@link #checkAgainst}, given what was found in the other files, and in any that are left out. */
+    public Optional<Screening> checkFor(List<Finding> elsewhere, Screening file, Attachment sent) throws IOException {
+        var names = new LinkedHashSet<>(NameSearch.namesIn(elsewhere));
         NameSearch.namesIn(file.findings()).forEach(names::remove);
         file.namesOfOthers().forEach(names::remove);
         if (names.isEmpty() || !NameSearch.canSearch(file.ending())) return Optional.empty();
@@ -65,13 +69,14 @@ public final class MetadataCleaner implements Screener {
         }
     }
 
-    private Screening read(long length, InputStream content, boolean clean) throws IOException {
+    private Screening read(String name, long length, InputStream content, boolean clean) throws IOException {
         var version = new FileVersion(length);
         byte[] bytes = version.readNext(content);
         Format format = Format.of(bytes);
         if (clean ? format.verdictAsItIs().isPresent() : !format.isContainer()) {
             for (byte[] later = bytes; later.length > 0; later = version.readNext(content))
                 format = format.inViewOf(bytes, later);
+            format = format.called(name);
             return new Screening(
                     Report.of(format.verdictAsItIs().orElse(Verdict.UNKNOWN_KIND), format), version, List.of());
         }

@@ -8,8 +8,8 @@ import org.hollowmere.attachment.Attachment;
 
 /** Reads a file once, from start to end, and says what can be sent of it. Closing it stops any work that is under way. */
 public interface Screener extends AutoCloseable {
-    /** It fails only if the file cannot be read, or has another length. */
-    Screening screen(long length, InputStream content) throws IOException;
+    /** It fails only if the file cannot be read, or has another length. The name is not sent. */
+    Screening screen(String name, long length, InputStream content) throws IOException;
 
     /**
      * Searches what is about to be {@code sent} of a file for the names that were removed from the others. If it has any that

@@ -54,7 +54,7 @@ class DamagedPicturesTest {
         try (var cleaner = new MetadataCleaner()) {
             assertTimeoutPreemptively(
                     Duration.ofSeconds(10),
-                    () -> cleaner.screen(picture.length, new ByteArrayInputStream(picture))
+                    () -> cleaner.screen("", picture.length, new ByteArrayInputStream(picture))
                             .close());
         }
     }

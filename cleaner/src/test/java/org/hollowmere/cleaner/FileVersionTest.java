@@ -55,7 +55,8 @@ class FileVersionTest {
             Files.writeString(path, saved);
             try (var cleaner = new MetadataCleaner();
                     InputStream content = file.open()) {
-                assertThatThrownBy(() -> cleaner.screen(file.length(), content)).isInstanceOf(FileChanged.class);
+                assertThatThrownBy(() -> cleaner.screen("", file.length(), content))
+                        .isInstanceOf(FileChanged.class);
             }
         }
     }

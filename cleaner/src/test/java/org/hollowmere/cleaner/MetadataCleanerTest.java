@@ -119,9 +119,9 @@ class MetadataCleanerTest {
     void whatIsTooLargeToCheckIsHeldBackOnlyIfItsKindCarriesMetadata() throws IOException {
         try (var cleaner = new MetadataCleaner()) {
             long length = 1L << 31;
-            assertThat(cleaner.screen(length, padded(JPEG_START, length)).verdict())
+            assertThat(cleaner.screen("", length, padded(JPEG_START, length)).verdict())
                     .isEqualTo(TOO_LARGE);
-            assertThat(cleaner.screen(length, padded(new byte[8], length)).verdict())
+            assertThat(cleaner.screen("", length, padded(new byte[8], length)).verdict())
                     .isEqualTo(UNKNOWN_KIND);
         }
     }

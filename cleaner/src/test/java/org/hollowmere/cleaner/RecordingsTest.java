@@ -292,7 +292,7 @@ class RecordingsTest {
         LocalFile video = LocalFile.of(folder.resolve("long.mp4"));
         try (var cleaner = new MetadataCleaner();
                 InputStream content = video.open();
-                Screening screening = cleaner.screen(video.length(), content)) {
+                Screening screening = cleaner.screen("", video.length(), content)) {
             assertThat(screening.cleaned().orElseThrow().length()).isBetween(301_000_000L, video.length());
         }
     }

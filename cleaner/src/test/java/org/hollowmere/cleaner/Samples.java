@@ -44,8 +44,12 @@ final class Samples {
     private Samples() {}
 
     static Screening screen(byte[] content) throws IOException {
+        return screen("", content);
+    }
+
+    static Screening screen(String name, byte[] content) throws IOException {
         try (var cleaner = new MetadataCleaner()) {
-            return cleaner.screen(content.length, new ByteArrayInputStream(content));
+            return cleaner.screen(name, content.length, new ByteArrayInputStream(content));
         }
     }
 

@@ -30,7 +30,8 @@ class ChangedFileTest {
         try (var newsroom = new FakeNewsroom(root, 3);
                 var cleaner = new MetadataCleaner();
                 InputStream content = file.open()) {
-            Attachment attached = cleaner.screen(file.length(), content).toSend(file, 1, false, false);
+            Attachment attached =
+                    cleaner.screen(file.name(), file.length(), content).toSend(file, 1, false, false);
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "The list.", attached);

@@ -106,8 +106,8 @@ final class Cleaning {
             case OTHER_ARCHIVE -> throw new HeldBack(Verdict.OTHER_ARCHIVE);
             case FINDER_NOTES -> throw new HeldBack(Verdict.NOT_CLEANED);
             case TEXT, UNKNOWN -> {
-                if (file.format.inViewOf(file.start, file.bytes()).family() == Format.Family.UNKNOWN)
-                    ask(Hidden.UNKNOWN_MEMBERS, "");
+                Format whole = file.format.inViewOf(file.start, file.bytes()).called(member);
+                if (whole.family() == Format.Family.UNKNOWN) ask(Hidden.UNKNOWN_MEMBERS, "");
                 yield Copy.of(ending, file.bytes());
             }
         };

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** The kinds of file, told by their first bytes. A name is never consulted: it may be wrong, and it must not be sent. */
+/** The kinds of file, told by their first bytes. A name may be wrong, so it can only keep text from passing as plain. */
 public record Format(Family family, String ending) {
     /** The headers of an e-mail can be this long. */
     public static final int PREFIX_LENGTH = 64 << 10;
@@ -36,6 +36,9 @@ public record Format(Family family, String ending) {
     }
 
     private record Signature(Format format, Pattern start) {}
+
+    /** For a signature of two bytes, which may be two letters in some code page. */
+    private static final String NOT_LETTERS = "(?=.{0,4096}?[\\x00-\\x07])";
 
     private static final List<Signature> SIGNATURES = List.of(
             is(Family.PICTURE, "jpg", "\\xff\\xd8\\xff"),
@@ -70,8 +73,8 @@ public record Format(Family family, String ending) {
             is(Family.RECORDING, "wmv", "\\x30\\x26\\xb2\\x75"),
             is(Family.RECORDING, "ogg", "OggS\\x00"),
             is(Family.RECORDING, "flac", "fLaC[\\x00\\x80]"),
-            is(Family.RECORDING, "mp3", "ID3[\\x02-\\x04]|\\xff[\\xe2\\xe3\\xf2\\xf3\\xfa\\xfb]"),
-            is(Family.RECORDING, "aac", "\\xff[\\xf1\\xf9]"),
+            is(Family.RECORDING, "mp3", "ID3[\\x02-\\x04]|" + NOT_LETTERS + "\\xff[\\xe2\\xe3\\xf2\\xf3\\xfa\\xfb]"),
+            is(Family.RECORDING, "aac", NOT_LETTERS + "\\xff[\\xf1\\xf9]"),
             is(Family.RECORDING, "amr", "#!AMR(-WB)?\\n"),
             is(Family.RECORDING, "caf", "caff\\x00\\x01"),
             is(Family.RECORDING, "flv", "FLV\\x01"),
@@ -109,6 +112,11 @@ public record Format(Family family, String ending) {
                 .map(Signature::format)
                 .findFirst()
                 .orElseGet(() -> TextFormats.of(start));
+    }
+
+    /** The kind of a file with that name. Text shows all that it has only to someone who opens it as text. */
+    public Format called(String name) {
+        return family == Family.TEXT && !TextFormats.isOpenedAsText(name) ? new Format(Family.UNKNOWN, ending) : this;
     }
 
     /** The kind in view of a later part of the file. What only begins as text, such as a log, may hold a picture. */

@@ -3,16 +3,27 @@ package org.hollowmere.cleaner.formats;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** The members of an archive that a file manager does not show, so that their owner packed them unawares. */
-final class HiddenMembers {
-    /** Dot files, the locks of editors, and what Windows and macOS keep in folders. */
-    private static final Pattern HIDDEN_STEP = Pattern.compile("(?is)\\.(?!\\.?$).*|~\\$.*"
+/**
+ * The members of an archive or a folder that a file manager does not show, so that their owner sends them unawares.
+ *
+ * <p>A {@code path} has a slash after each folder. {@code marked} are the files and folders that have the hidden attribute,
+ * without a last slash. {@code start} is a member's first {@link Format#PREFIX_LENGTH} bytes.
+ */
+public final class HiddenMembers {
+    /** The locks of editors, and what Windows and macOS keep in folders. */
+    private static final String OF_A_PROGRAM = "\\.(~lock\\.|_).*|\\.(DS_Store|git|svn|hg)|~\\$.*"
             + "|(eh)?thumbs(_vista)?\\.db(:.*)?|desktop\\.ini|\\$RECYCLE\\.BIN|System Volume Information"
-            + "|.*\\WZone\\.Identifier|__MACOSX|Icon\\r|@eaDir");
+            + "|.*\\WZone\\.Identifier|__MACOSX|Icon\\r|@eaDir";
+
+    /** After what may be half of a letter, a dot may begin a visible file's ending. */
+    private static final Pattern HIDDEN_STEP = Pattern.compile(
+            "(?is)\\.(?!\\.?$).*|(.*%1$s)?(%2$s)(%1$s.*)?".formatted(ZipNames.UNCERTAIN_BACKSLASH, OF_A_PROGRAM));
 
     /** No folder is one. In Windows's code pages for East Asia, a folder's last letter may end in the byte of a tilde. */
     private static final Pattern BACKUP =
@@ -23,8 +34,8 @@ final class HiddenMembers {
 
     private HiddenMembers() {}
 
-    /** @param marked the files and folders that have the hidden attribute, without a last slash */
-    static boolean includes(String path, Set<String> marked) {
+    /** By its path alone. A folder's ends in a slash. */
+    public static boolean includes(String path, Set<String> marked) {
         int end = -1;
         for (String step : path.split("[/\\\\]", -1)) {
             end += step.length() + 1;
@@ -33,26 +44,36 @@ final class HiddenMembers {
         return BACKUP.matcher(path).matches();
     }
 
-    /** Notes whom it names, so that the other members are searched for them. */
-    static void inspect(String path, byte[] member, Cleaning cleaning) {
-        String name = path.substring(path.lastIndexOf('/') + 1);
-        String text = TextFormats.decode(member);
-        if (name.startsWith(".~lock.")) {
-            // LibreOffice writes the full name, the login and the computer first.
-            Arrays.stream(text.split(",", -1)).limit(3).forEach(field -> cleaning.add("author", field));
-        } else if (name.startsWith("~$") && member.length > 0) {
-            inspectOfficeLock(member, cleaning);
-        }
-        NameSearch.logins(text).forEach(login -> cleaning.add("author", login));
+    public static boolean includes(String path, Set<String> marked, byte[] start) {
+        return includes(path, marked) || Format.of(start).family() == Format.Family.FINDER_NOTES;
     }
 
-    private static void inspectOfficeLock(byte[] lock, Cleaning cleaning) {
+    /** Whom a member's folders name, and its content if it is hidden. What is sent is searched for them. */
+    public static List<Finding> namedBy(String path, Set<String> marked, byte[] start) {
+        var names = new ArrayList<>(NameSearch.logins("/" + path.substring(0, path.lastIndexOf('/') + 1))
+                .toList());
+        if (includes(path, marked, start)) {
+            String name =
+                    path.substring(Math.max(path.lastIndexOf('/'), path.lastIndexOf(ZipNames.UNCERTAIN_BACKSLASH)) + 1);
+            String text = TextFormats.decode(start);
+            // LibreOffice writes the full name, the login and the computer first.
+            if (name.startsWith(".~lock."))
+                Arrays.stream(text.split(",", -1)).limit(3).forEach(names::add);
+            if (name.startsWith("~$") && start.length > 0) addOwnerOfOfficeLock(start, names);
+            NameSearch.logins(text).forEach(names::add);
+        }
+        return names.stream()
+                .filter(name -> !name.isBlank())
+                .map(name -> Finding.of("author", name.strip()))
+                .toList();
+    }
+
+    private static void addOwnerOfOfficeLock(byte[] lock, List<String> names) {
         int length = Math.min(Byte.toUnsignedInt(lock[0]), lock.length - 1);
-        cleaning.add("author", new String(lock, 1, length, ISO_8859_1));
+        names.add(new String(lock, 1, length, ISO_8859_1));
         for (int at : WIDE_NAME_AT) {
-            if (at + 2 + 2 * length <= lock.length && lock[at] == lock[0] && lock[at + 1] == 0) {
-                cleaning.add("author", new String(lock, at + 2, 2 * length, UTF_16LE));
-            }
+            if (at + 2 + 2 * length <= lock.length && lock[at] == lock[0] && lock[at + 1] == 0)
+                names.add(new String(lock, at + 2, 2 * length, UTF_16LE));
         }
     }
 }

@@ -16,6 +16,8 @@ final class Mail {
             "(?i)from|to|cc|subject|date|received|delivered-to|return-path|message-id|mime-version|dkim-signature");
     private static final Pattern OF_DELIVERY =
             Pattern.compile("(?i)received|delivered-to|return-path|message-id|mime-version");
+    private static final Pattern OF_MIME =
+            Pattern.compile("(?i)mime-version|content-(type|transfer-encoding|location)");
     private static final Pattern RECIPIENT = Pattern.compile("(?i)(.*-)?(to|b?cc|recipient)");
     private static final Pattern SENDER = Pattern.compile("(?i)from|sender|return-path");
     private static final Pattern ROUTE = Pattern.compile("(?i)received|x-originating-ip");
@@ -31,6 +33,12 @@ final class Mail {
                 && known.stream()
                         .anyMatch(header -> header.getValue().contains("@")
                                 || OF_DELIVERY.matcher(header.getKey()).matches());
+    }
+
+    /** A document may be wrapped as mail is, with its parts encoded, as Word's "Single File Web Page" is. */
+    static boolean isMime(String start) {
+        return headers(start).stream()
+                .anyMatch(header -> OF_MIME.matcher(header.getKey()).matches());
     }
 
     /** The recipients first, since its owner is most likely among those. */

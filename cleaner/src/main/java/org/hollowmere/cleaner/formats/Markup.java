@@ -47,6 +47,9 @@ final class Markup {
             "section, article, header, footer, main, nav, aside, address, center, figure,"
                     + " figcaption, form, fieldset, legend, details, summary, dialog, hgroup, menu, search, dir";
 
+    /** Word's own elements have a prefix, and a site's have a hyphen. Any other that HTML lacks may be a field of data. */
+    private static final Pattern PLAIN_NAME = Pattern.compile("[^:#-]+");
+
     private Markup() {}
 
     static Copy cleanSvg(byte[] file, Cleaning cleaning) throws IOException {
@@ -96,6 +99,11 @@ final class Markup {
         if (!page.select("[href]:not([href^=#]), [src]").isEmpty()) throw new HeldBack(Verdict.LINK_REMAINS);
         Element unknown = page.selectFirst(NOT_PLAIN);
         if (unknown != null) throw new HeldBack(Verdict.OTHER_DOCUMENT).because("cause_element", unknown.tagName());
+        for (Element element : page.getAllElements()) {
+            if (!element.tag().isKnownTag()
+                    && PLAIN_NAME.matcher(element.tagName()).matches())
+                throw new HeldBack(Verdict.OTHER_DOCUMENT).because("cause_element", element.tagName());
+        }
         List<PageRule> rules = PageRule.allOf(page);
         Optional<String> style = PageStyles.firstThatMatters(page, rules);
         if (style.isPresent()) throw new HeldBack(Verdict.OTHER_DOCUMENT).because("cause_style", style.get());

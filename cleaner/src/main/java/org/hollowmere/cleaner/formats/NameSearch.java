@@ -1,5 +1,6 @@
 package org.hollowmere.cleaner.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -148,7 +149,8 @@ public final class NameSearch {
     }
 
     private void search(String ending, InputStream content) throws IOException, XMLStreamException {
-        if (PACKAGES.matcher(ending).matches()) searchMembers(new ZipInputStream(content), !ending.equals("zip"));
+        if (PACKAGES.matcher(ending).matches())
+            searchMembers(new ZipInputStream(content, ISO_8859_1), !ending.equals("zip"));
         else if (AS_THEY_ARE.matcher(ending).matches()) searchBytes(content);
         else if (ending.equals("svg")) searchXml(XmlFilter.read(content.readAllBytes()));
         else if (ending.equals("html"))

@@ -130,12 +130,12 @@ final class OfficeFiles {
         Stream.concat(left.names().stream(), left.unshownEmails().stream())
                 .forEach(name -> cleaning.ask(Hidden.NAMES, name));
         askAboutHidden();
-        var packed = new LinkedHashMap<String, Zip.Packed>();
+        var packed = new LinkedHashMap<String, ZipWriter.Packed>();
         // OpenDocument requires that it is first, and not compressed.
         byte[] type = original.get("mimetype");
-        if (type != null) packed.put("mimetype", Zip.Packed.of(type, false));
-        for (var part : copy.entrySet()) packed.put(part.getKey(), Zip.Packed.of(part.getValue(), true));
-        return Zip.write(packed);
+        if (type != null) packed.put("mimetype", ZipWriter.Packed.of(type, false));
+        for (var part : copy.entrySet()) packed.put(part.getKey(), ZipWriter.Packed.of(part.getValue(), true));
+        return ZipWriter.write(packed, Set.of());
     }
 
     private void addWhatIsBehind(String slide) throws IOException {

@@ -10,6 +10,7 @@ import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.hollowmere.cleaner.formats.Format.Family;
@@ -19,8 +20,29 @@ final class TextFormats {
     private static final String PROLOGUE =
             "\\s*+(?><\\?.*?\\?>\\s*+|<!--.*?-->\\s*+|<!DOCTYPE svg(?:[^>\\[]|\\[.*?])*+>\\s*+)*+";
     private static final Pattern SVG = Pattern.compile("(?s)" + PROLOGUE + "<(\\w+:)?svg[\\s>]");
+
+    /** Cleaning drops tags, so only what calls itself a page is one. An export or a chat's log may begin with any other tag. */
     private static final Pattern HTML = Pattern.compile(
-            "(?is)" + PROLOGUE + "<(!DOCTYPE html|html|head|body|meta|title|table|div|p|h1|script|style|link|a)[\\s>]");
+            "(?is)" + PROLOGUE
+                    + "(<(!DOCTYPE\\s++html|html)[\\s>]|(<head>\\s*+)?(<title>[^<]*+</title>\\s*+)?<meta\\s++(charset|http-equiv|name)\\s*+=)");
+
+    /**
+     * Text that is written for a program: markup; cards and calendars; a printer's job; drawings in DXF, STEP and IFC; and
+     * the exchange formats of banks, spreadsheets and family trees.
+     */
+    private static final Pattern FOR_A_PROGRAM =
+            Pattern.compile("(?is)\\s*+(<\\?xml|<!DOCTYPE\\s++(?!svg)|BEGIN:V[A-Z]++\\R"
+                    + "|\\x1b(%-12345X|E\\x1b)|@PJL|(999\\R[^\\r\\n]*+\\s++)*+0\\s++SECTION\\s|ISO-10303-21;|OFXHEADER:|ID;P|0 HEAD\\R)|"
+                    + PROLOGUE + "<[\\p{L}_][^\\s<>/]*+[\\s>/]");
+
+    /** The endings under which a file is opened as text, so that its owner can have seen all of it. */
+    private static final Pattern OPENED_AS_TEXT = Pattern.compile(
+            "(?i)txt|text|csv|tsv|tab|psv|log|md|markdown|rst|adoc|json"
+                    + "|jsonl|ndjson|ya?ml|toml|sql|tex|diff|patch|c|h|cc|cpp|hpp|cs|css|go|java|js|kt|php|pl|py|r|rb|rs|sh|swift|ts");
+
+    /** A last part without a letter is a number or a date, as in {@code access.log.1}. */
+    private static final Pattern ENDING = Pattern.compile("\\.([\\d_-]*+[A-Za-z][\\w-]*+)$");
+
     private static final Pattern OFFICE_XML = Pattern.compile("(?s)\\s*+<.*?(urn:oasis:names:tc:opendocument"
             + "|urn:schemas-microsoft-com:office|schemas\\.microsoft\\.com/office|adobe:ns:meta)");
     private static final Pattern JSON =
@@ -37,13 +59,20 @@ final class TextFormats {
     static Format of(byte[] start) {
         String text = decode(start);
         if (Mail.isMail(text)) return new Format(Family.MAIL, text.startsWith("From ") ? "mbox" : "eml");
+        if (Mail.isMime(text)) return new Format(Family.OTHER_DOCUMENT, "mht");
         if (text.stripLeading().startsWith("{\\rtf")) return new Format(Family.OTHER_DOCUMENT, "rtf");
         if (text.startsWith("%!PS")) return new Format(Family.OTHER_DOCUMENT, "ps");
         if (SVG.matcher(text).lookingAt()) return new Format(Family.SVG, "svg");
         if (HTML.matcher(text).lookingAt()) return new Format(Family.HTML, "html");
         if (OFFICE_XML.matcher(text).lookingAt()) return new Format(Family.OTHER_DOCUMENT, "xml");
         if (NOT_TEXT.matcher(text).find()) return Format.BINARY;
-        return new Format(Family.TEXT, plainEnding(text));
+        return new Format(FOR_A_PROGRAM.matcher(text).lookingAt() ? Family.UNKNOWN : Family.TEXT, plainEnding(text));
+    }
+
+    /** False if a file of that name is opened by a program that may show only a part of it. */
+    static boolean isOpenedAsText(String name) {
+        Matcher ending = ENDING.matcher(name);
+        return !ending.find() || OPENED_AS_TEXT.matcher(ending.group(1)).matches();
     }
 
     /** Good enough to find a file's structure, which is in ASCII. No byte that is sent passes through this. */

@@ -10,8 +10,10 @@ import java.util.function.Predicate;
 import org.hollowmere.attachment.Attachment;
 import org.hollowmere.attachment.FileChanged;
 import org.hollowmere.attachment.LocalFile;
+import org.hollowmere.cleaner.CopyBudget;
 import org.hollowmere.cleaner.MetadataCleaner;
 import org.hollowmere.cleaner.Screening;
+import org.hollowmere.cleaner.formats.Finding;
 import org.hollowmere.newsroom.attachment.JoinedFiles;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.Text;
@@ -19,6 +21,12 @@ import picocli.CommandLine.Option;
 
 /** For a command that sends files. Unless told otherwise it sends cleaned copies, under neutral names. */
 final class FileOptions {
+    private static final long SHARE_COPY_BYTES = 128 << 20;
+
+    /** @param offersOriginals whether a file that cannot be cleaned goes as it is, if its owner agrees */
+    private record Rules(
+            Predicate<String> agrees, boolean offersOriginals, List<Finding> namesLeftOut, long copyBytes) {}
+
     // Sends a file byte for byte, even one that cannot be cleaned. Off because metadata can name the sender, as a
     // photograph's location does. Turn it on when the metadata is the evidence, and is safe to show. See
     // journal/decisions/newsroom-safe-defaults.md.
@@ -41,7 +49,8 @@ final class FileOptions {
             names = "--allow-hidden",
             paramLabel = "FILE",
             description =
-                    "Send this file without asking, even if it is of an unknown kind or its cleaned copy has hidden content or a name.")
+                    "Send this file without asking, even if it is of an unknown kind or its cleaned copy has hidden content or a name."
+                            + " `share` also sends the original of one that cannot be cleaned.")
     private List<Path> allowed = new ArrayList<>();
 
     /** Fails if a file is held back, and nobody at the terminal agrees. The cleaned copies last until the process ends. */
@@ -49,9 +58,10 @@ final class FileOptions {
         return prepare(paths, output, FileOptions::agreesAtTerminal);
     }
 
-    /** The same, without the limits of a letter. */
-    List<Attachment> prepareForShare(List<Path> paths, Output output) throws Problem {
-        return screenAll(localFiles(paths), output, FileOptions::agreesAtTerminal);
+    /** The same, without the limits of a letter. It also asks about a file that cannot be cleaned, so that one stops no folder. */
+    List<Attachment> prepareForShare(SharedPaths shared, Output output) throws Problem {
+        var rules = new Rules(FileOptions::agreesAtTerminal, true, shared.namesLeftOut(), SHARE_COPY_BYTES);
+        return screenAll(localFiles(shared.paths()), output, rules);
     }
 
     boolean keepsNames() {
@@ -68,7 +78,7 @@ final class FileOptions {
         JoinedFiles.checkLimits(
                 originals.size(),
                 originals.stream().mapToLong(LocalFile::length).sum());
-        return screenAll(originals, output, agrees);
+        return screenAll(originals, output, new Rules(agrees, false, List.of(), Long.MAX_VALUE));
     }
 
     private static List<LocalFile> localFiles(List<Path> paths) throws Problem {
@@ -81,20 +91,30 @@ final class FileOptions {
         return !Terminal.declines(warning, Text.of("file_send_anyway"), Text.of("source_yes"));
     }
 
-    private List<Attachment> screenAll(List<LocalFile> originals, Output output, Predicate<String> agrees)
-            throws Problem {
-        try (var cleaner = new MetadataCleaner()) {
-            Runtime.getRuntime().addShutdownHook(new Thread(cleaner::close));
-            var all = new ArrayList<Screening>();
-            for (LocalFile original : originals) all.add(screen(original, cleaner, output));
+    private List<Attachment> screenAll(List<LocalFile> originals, Output output, Rules rules) throws Problem {
+        var cleaner = new MetadataCleaner();
+        Runtime.getRuntime().addShutdownHook(new Thread(cleaner::close));
+        var budget = new CopyBudget(rules.copyBytes);
+        var all = new ArrayList<Screening>();
+        var found = new ArrayList<>(rules.namesLeftOut);
+        try {
+            for (LocalFile original : originals) {
+                budget.makeRoom();
+                Screening screening = budget.keep(screen(original, cleaner), () -> screen(original, cleaner));
+                if (!keepMetadata) tell(original, screening, output, rules);
+                all.add(screening);
+                found.addAll(screening.findings());
+            }
             var attachments = new ArrayList<Attachment>();
             for (int i = 0; i < all.size(); i++) {
                 Screening alone = all.get(i);
-                Attachment sent = alone.toSend(originals.get(i), i + 1, keepMetadata, keepNames);
+                boolean asItIs = keepMetadata || cannotBeCleaned(alone);
+                Attachment sent = alone.toSend(originals.get(i), i + 1, asItIs, keepNames);
                 attachments.add(sent);
                 if (keepMetadata) continue;
-                Screening checked = cleaner.checkAgainst(all, alone, sent).orElse(alone);
-                if (checked.isHeldBack()) requireConsent(originals.get(i), checked, agrees);
+                Screening checked =
+                        asItIs ? alone : cleaner.checkFor(found, alone, sent).orElse(alone);
+                if (checked.isHeldBack()) requireConsent(originals.get(i), checked, rules.agrees);
             }
             return attachments;
         } catch (IOException e) {
@@ -102,22 +122,31 @@ final class FileOptions {
         }
     }
 
-    private Screening screen(LocalFile file, MetadataCleaner cleaner, Output output) throws IOException, Problem {
+    private Screening screen(LocalFile file, MetadataCleaner cleaner) throws IOException {
         try (InputStream content = file.open()) {
-            if (keepMetadata) return cleaner.identify(file.length(), content);
-            Screening screening = cleaner.screen(file.length(), content);
-            if (screening.verdict().awaitsConsent()) return screening;
-            if (screening.isHeldBack()) throw Text.problem("held_back_command", file.name(), report(screening));
-            output.progress(file.name() + ": " + report(screening));
-            return screening;
+            return keepMetadata
+                    ? cleaner.identify(file.length(), content)
+                    : cleaner.screen(file.name(), file.length(), content);
         }
+    }
+
+    /** Questions wait until all files have been compared. */
+    private static void tell(LocalFile file, Screening screening, Output output, Rules rules) throws Problem {
+        if (cannotBeCleaned(screening) && !rules.offersOriginals)
+            throw Text.problem("held_back_command", file.name(), report(screening));
+        if (!screening.isHeldBack()) output.progress(Text.printable(file.name()) + ": " + report(screening));
+    }
+
+    private static boolean cannotBeCleaned(Screening screening) {
+        return screening.isHeldBack() && !screening.verdict().awaitsConsent();
     }
 
     private void requireConsent(LocalFile file, Screening screening, Predicate<String> agrees)
             throws IOException, Problem {
-        String warning = Text.printable(file.name()) + ": " + report(screening);
+        String report = report(screening) + (cannotBeCleaned(screening) ? " " + Text.of("file_original_instead") : "");
+        String warning = Text.printable(file.name()) + ": " + report;
         if (isAllowed(file.path())) System.err.println(warning + " " + Text.of("file_allowed"));
-        else if (!agrees.test(warning)) throw Text.problem("not_agreed_command", file.name(), report(screening));
+        else if (!agrees.test(warning)) throw Text.problem("not_agreed_command", file.name(), report);
     }
 
     private boolean isAllowed(Path file) throws IOException {

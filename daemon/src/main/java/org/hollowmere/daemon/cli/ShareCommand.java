@@ -1,17 +1,12 @@
 package org.hollowmere.daemon.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.hollowmere.attachment.Attachment;
+import org.hollowmere.daemon.share.KeptShare;
 import org.hollowmere.daemon.share.Manifest;
 import org.hollowmere.daemon.share.Offer;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
@@ -29,9 +24,6 @@ import picocli.CommandLine.Parameters;
             "If it is interrupted, run it again: the link stays the same."
         })
 final class ShareCommand implements Callable<Integer> {
-    /** A file, and the folders before its name, each with a slash. */
-    private record Found(Path file, String folders) {}
-
     @Parameters(
             paramLabel = "PATH",
             arity = "1..*",
@@ -40,7 +32,9 @@ final class ShareCommand implements Callable<Integer> {
 
     // Makes the link of an interrupted share useless. Off because its receiver could then not resume. Turn it on if the
     // wrong person has the link, or the receiver has lost their folder. See journal/decisions/share-and-get.md.
-    @Option(names = "--new-link", description = "Give up the link of an earlier, unfinished share of these paths.")
+    @Option(
+            names = "--new-link",
+            description = "Give up the links of all earlier, unfinished shares that have any of these files.")
     private boolean newLink;
 
     @Option(
@@ -62,7 +56,10 @@ final class ShareCommand implements Callable<Integer> {
     public Integer call() throws Problem, IOException, InterruptedException {
         var output = new Output();
         BootstrapOptions joining = join.joining();
-        try (Offer offer = Offer.open(data.resolve("shares"), paths, prepare(output), newLink)) {
+        SharedPaths shared = SharedPaths.of(paths, output::progress);
+        var share = new KeptShare(data.resolve("shares"), paths, shared.paths());
+        if (newLink) output.progress("Earlier shares whose links no longer work: " + share.giveUpEarlier() + ".");
+        try (Offer offer = Offer.open(share, prepare(shared, output))) {
             for (Manifest.Entry file : offer.manifest().files())
                 output.progress(
                         "  " + Text.firstLine(file.name(), Manifest.MAX_NAME_BYTES) + "  " + Text.size(file.length()));
@@ -83,50 +80,17 @@ final class ShareCommand implements Callable<Integer> {
         return 0;
     }
 
-    private List<Attachment> prepare(Output output) throws Problem {
-        var found = new ArrayList<Found>();
-        for (Path path : paths) {
-            if (Files.isDirectory(path)) addFolder(path, found, output);
-            else found.add(new Found(path, ""));
-        }
-        if (found.isEmpty() || found.size() > Manifest.MAX_FILES) throw wrongCount();
-        var files = new ArrayList<>(
-                fileOptions.prepareForShare(found.stream().map(Found::file).toList(), output));
+    private List<Attachment> prepare(SharedPaths shared, Output output) throws Problem {
+        List<SharedPaths.Found> found = shared.files();
+        var files = new ArrayList<>(fileOptions.prepareForShare(shared, output));
         for (int i = 0; i < files.size() && fileOptions.keepsNames(); i++) {
-            files.set(i, files.get(i).named(found.get(i).folders + files.get(i).name()));
+            files.set(
+                    i, files.get(i).named(found.get(i).folders() + files.get(i).name()));
             if (!Manifest.fits(files.get(i).name()))
                 throw new Problem(
-                        Text.printable(found.get(i).file.toString()) + " is too deep in its folder.",
+                        Text.printable(found.get(i).file().toString()) + " is too deep in its folder.",
                         "Leave out --keep-names, or pack the folder into an archive.");
         }
         return files;
-    }
-
-    /** A link in it is left out, since it may lead to what its owner does not mean to send. */
-    private static void addFolder(Path named, List<Found> found, Output output) throws Problem {
-        try (Stream<Path> below = Files.walk(named.toRealPath())) {
-            Path above = named.toRealPath().resolveSibling("");
-            List<Path> entries = below.filter(it -> !Files.isDirectory(it, LinkOption.NOFOLLOW_LINKS))
-                    .limit(Manifest.MAX_FILES + 1)
-                    .sorted()
-                    .toList();
-            if (entries.size() > Manifest.MAX_FILES) throw wrongCount();
-            for (Path file : entries) {
-                if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS))
-                    found.add(new Found(file, above.relativize(file.resolveSibling("")) + "/"));
-                else
-                    output.progress(
-                            "Left out, since it is a link or no plain file: " + Text.printable(file.toString()));
-            }
-        } catch (IOException e) {
-            throw Problem.cannot("read " + named, e, "Name only what you can read.");
-        } catch (UncheckedIOException e) {
-            throw Problem.cannot("read all of " + named, requireNonNull(e.getCause()), "Name only what you can read.");
-        }
-    }
-
-    private static Problem wrongCount() {
-        return new Problem(
-                "A share has 1 to " + Manifest.MAX_FILES + " files.", "To send more, pack them into an archive.");
     }
 }

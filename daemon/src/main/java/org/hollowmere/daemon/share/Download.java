@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Set;
+import org.hollowmere.attachment.Attachment;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.store.PrivateFiles;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ final class Download implements Closeable {
     private final Manifest manifest;
     private final List<Path> places;
     private final long total;
-    private final MessageDigest hash = Manifest.newHash();
+    private final MessageDigest hash = Attachment.newSha256();
 
     /** The file that is being written, or their number when all are whole. */
     private int index;
@@ -92,7 +93,7 @@ final class Download implements Closeable {
             file = FileChannel.open(
                     place, Set.of(CREATE, READ, WRITE, LinkOption.NOFOLLOW_LINKS), PrivateFiles.OWNER_ONLY);
             file.truncate(entry().length());
-            for (var block = ByteBuffer.allocate(Manifest.BLOCK); file.read(block.clear()) > 0; )
+            for (var block = ByteBuffer.allocate(Attachment.READ_BYTES); file.read(block.clear()) > 0; )
                 hash.update(block.flip());
             offset = file.position();
             hasOldBytes = offset > 0;

@@ -3,12 +3,14 @@ package org.hollowmere.daemon.share;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -27,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class Fetcher implements Closeable {
     private static final String FILES = "files";
     private static final String CLAIM = "claim";
-    private static final String PEERS = "peers";
 
     /** Marks that the files are whole, so that any which are missing have been moved out. */
     private static final String CHECKED = "checked";
@@ -72,11 +73,9 @@ public final class Fetcher implements Closeable {
 
     /** Returns what it has put in the user's folder. */
     public List<Path> fetch(BootstrapOptions joining, Consent smallNetwork) throws Problem, InterruptedException {
-        try (ClientRouter router =
-                ClientRouter.start(joining, folder.read(PEERS).orElse(new byte[0]))) {
+        try (ClientRouter router = ClientRouter.start(joining, folder.savedPeers())) {
             ShareDestination destination = ShareDestination.open(router, Seed.generate(new SecureRandom()), null);
-            // With the same guards at the next run, a sender who makes it restart draws no new ones.
-            folder.write(PEERS, router.savedPeers());
+            folder.keepPeersOf(router);
             if (router.isTooSmallToHideIn()) smallNetwork.require();
             mayHaveClaimed = destination::mayHaveBeenHeard;
             return fetch(() -> destination.connect(link.address()), Patience.USUAL);
@@ -89,7 +88,7 @@ public final class Fetcher implements Closeable {
     public void close() throws IOException {
         if (download != null) download.close();
         // The claim must stay if the sender may have recorded it.
-        if (isFirstRun && !hasBegun() && !mayHaveClaimed.getAsBoolean()) folder.deleteAll();
+        if (isFirstRun && !hasBegun() && !mayHaveClaimed.getAsBoolean()) folder.closeAndDelete();
         folder.close();
     }
 
@@ -108,15 +107,14 @@ public final class Fetcher implements Closeable {
                         "Ask for another link.");
             }
         }
-        folder.deleteAll();
+        folder.closeAndDelete();
         return saved;
     }
 
     /** False if it must ask again. */
     private boolean converse(Channel channel) throws Broken, Malformed, Problem, IOException {
         channel.send(new ShareMessage.Hello(link.secret(), claim));
-        if (!(receive(channel) instanceof ShareMessage.Files(Manifest manifest)))
-            throw new Malformed("it listed no files");
+        Manifest manifest = receiveManifest(channel);
         if (!isChecked()) {
             if (download == null) download = begin(manifest);
             if (!receiveAll(channel, download)) return false;
@@ -134,20 +132,43 @@ public final class Fetcher implements Closeable {
         return true;
     }
 
+    private Manifest receiveManifest(Channel channel) throws Broken, Malformed, Problem {
+        var entries = new ArrayList<Manifest.Entry>();
+        while (receive(channel) instanceof ShareMessage.Files(Manifest piece, boolean isLast)) {
+            entries.addAll(piece.files());
+            if (entries.size() > Manifest.MAX_FILES) throw new Malformed("it lists too many files");
+            if (isLast) return new Manifest(entries);
+        }
+        throw new Malformed("it listed no files");
+    }
+
     private Download begin(Manifest manifest) throws IOException, Malformed, Problem {
         progress.onNote("Files: " + manifest.files().size() + ", with " + Text.size(manifest.length()) + " in all.");
         var begun = new Download(manifest, folder.resolve(FILES));
         long missing = begun.total() - begun.bytes();
-        long free = Files.getFileStore(target).getUsableSpace();
-        if (missing > free) {
+        FileStore disk = Files.getFileStore(target);
+        long free = disk.getUsableSpace();
+        // A ramfs, and some disks in FUSE, report no size.
+        if (missing > free && disk.getTotalSpace() > 0) {
             begun.close();
             throw new Problem(
                     "That needs " + Text.size(missing) + " more, and " + target + " has " + Text.size(free) + " free.",
                     "Make room, or move that folder with all that is in it to a larger disk. Then run this again.");
         }
+        tellChangedNames(manifest);
         if (begun.bytes() > 0) progress.onNote("Going on from " + Text.size(begun.bytes()) + ".");
         heardAtNanos = System.nanoTime();
         return begun;
+    }
+
+    private void tellChangedNames(Manifest manifest) {
+        Iterator<Path> places = manifest.placesIn(Path.of("")).iterator();
+        for (Manifest.Entry file : manifest.files()) {
+            String place = places.next().toString();
+            if (!place.equals(file.name()))
+                progress.onNote(
+                        "“" + Text.firstLine(file.name(), Manifest.MAX_NAME_BYTES) + "” becomes “" + place + "”.");
+        }
     }
 
     private boolean receiveAll(Channel channel, Download files) throws Broken, Malformed, Problem, IOException {
@@ -162,14 +183,15 @@ public final class Fetcher implements Closeable {
         return true;
     }
 
-    private ShareMessage receive(Channel channel) throws Broken, Malformed, Problem, IOException {
+    private ShareMessage receive(Channel channel) throws Broken, Malformed, Problem {
         ShareMessage message = channel.receive();
         if (message == Signal.TAKEN) {
-            if (!hasBegun()) folder.deleteAll();
+            if (!hasBegun()) folder.closeAndDelete();
             throw new Problem(
                     "This link has been used already, and works only once.",
                     "If that was you, run this again with the same --to. If not, tell the sender that someone else has the link.");
         }
+        if (message == Signal.CHANGED && isChecked()) throw new Broken();
         if (message == Signal.CHANGED)
             throw new Problem(
                     "The sender's files have changed, or cannot be read.", "Ask the sender to share them again.");

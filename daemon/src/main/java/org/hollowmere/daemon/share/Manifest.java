@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,11 +19,7 @@ public record Manifest(List<Entry> files) {
     public static final int MAX_FILES = 1_000;
     public static final int MAX_DEPTH = 12;
 
-    /** With the most files, a manifest still fits one message. */
     public static final int MAX_NAME_BYTES = 900;
-
-    /** Files are read in blocks of this size, at its multiples. */
-    static final int BLOCK = 256 << 10;
 
     /** So that no sum of lengths overflows. */
     private static final long MAX_LENGTH = 1L << 50;
@@ -39,12 +33,7 @@ public record Manifest(List<Entry> files) {
     /** It reads every file. */
     static Manifest of(List<Attachment> files) throws IOException {
         var entries = new ArrayList<Entry>();
-        for (Attachment file : files) {
-            MessageDigest hash = newHash();
-            for (long at = 0; at < file.length(); at += BLOCK)
-                hash.update(file.read(at, (int) Math.min(BLOCK, file.length() - at)));
-            entries.add(new Entry(file.name(), file.length(), hash.digest()));
-        }
+        for (Attachment file : files) entries.add(new Entry(file.name(), file.length(), file.sha256()));
         return new Manifest(entries);
     }
 
@@ -63,14 +52,6 @@ public record Manifest(List<Entry> files) {
 
     public static boolean fits(String name) {
         return name.getBytes(UTF_8).length <= MAX_NAME_BYTES && name.split("/", -1).length <= MAX_DEPTH;
-    }
-
-    static MessageDigest newHash() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every JDK has SHA-256", e);
-        }
     }
 
     byte[] toBytes() {

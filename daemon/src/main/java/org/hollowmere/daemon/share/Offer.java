@@ -1,11 +1,9 @@
 package org.hollowmere.daemon.share;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +17,6 @@ import org.hollowmere.attachment.FileChanged;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
-import org.hollowmere.core.wire.Base32;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.share.Channel.Broken;
@@ -35,10 +32,6 @@ import org.jspecify.annotations.Nullable;
  * link until they have been fetched, and no link ever gives other files.
  */
 public final class Offer implements Closeable {
-    private static final String SECRET = "secret";
-    private static final String PEERS = "peers";
-    private static final int FOLDER_NAME_BYTES = 10;
-
     /** As in a byte stream: short enough for a slow line to carry within a message's deadline. */
     private static final int DATA_BYTES = 16 << 10;
 
@@ -55,13 +48,12 @@ public final class Offer implements Closeable {
     private volatile byte @Nullable [] claim;
     private @Nullable Channel newest;
 
-    private Offer(WorkFolder folder, List<Attachment> files, Manifest manifest, boolean newLink) throws IOException {
+    private Offer(WorkFolder folder, List<Attachment> files, Manifest manifest) throws IOException {
         this.folder = folder;
         this.files = files;
         this.manifest = manifest;
-        if (newLink) folder.delete(SECRET);
         Crypto crypto = new SodiumCrypto();
-        byte[] secret = crypto.hmac(folder.secret(SECRET, Crypto.KEY), manifest.toBytes());
+        byte[] secret = crypto.hmac(folder.secret(KeptShare.SECRET, Crypto.KEY), manifest.toBytes());
         keys = new Seed(crypto.hmac(secret, Bytes.ascii("address")));
         link = new ShareLink(
                 keys.address(crypto), Arrays.copyOf(crypto.hmac(secret, Bytes.ascii("link")), ShareLink.SECRET_BYTES));
@@ -71,33 +63,18 @@ public final class Offer implements Closeable {
         claim = kept.filter(bytes -> bytes.length > 0).orElse(null);
     }
 
-    /**
-     * Reads every file.
-     *
-     * @param shares the folder of this user's unfinished shares
-     * @param paths what the user has named, by which a later run finds this share again
-     */
-    public static Offer open(Path shares, List<Path> paths, List<Attachment> files, boolean newLink) throws Problem {
+    /** Reads every file. */
+    public static Offer open(KeptShare kept, List<Attachment> files) throws Problem {
         Manifest manifest;
         try {
             manifest = Manifest.of(files);
         } catch (IOException e) {
             throw FileChanged.problemOf(e);
         }
-        String named = String.join(
-                "\0",
-                paths.stream()
-                        .map(path -> path.toAbsolutePath().normalize().toString())
-                        .toList());
-        byte[] hash = new SodiumCrypto().hash(named.getBytes(UTF_8));
         try {
-            return new Offer(
-                    WorkFolder.open(shares.resolve(Base32.encode(Arrays.copyOf(hash, FOLDER_NAME_BYTES)))),
-                    files,
-                    manifest,
-                    newLink);
+            return new Offer(kept.open(), files, manifest);
         } catch (IOException e) {
-            throw diskProblem(e);
+            throw KeptShare.diskProblem(e);
         }
     }
 
@@ -113,17 +90,18 @@ public final class Offer implements Closeable {
     /** Hands over the link once it works, and returns when everything has been fetched. */
     public void serve(BootstrapOptions joining, Consent smallNetwork, Consumer<ShareLink> onOnline, Progress progress)
             throws Problem, InterruptedException {
-        try (ClientRouter router =
-                ClientRouter.startToPublish(joining, folder.read(PEERS).orElse(new byte[0]))) {
-            ShareDestination.open(router, keys, this::admit);
-            // With the same guards at the next run, a receiver who makes it restart draws no new ones.
-            folder.write(PEERS, router.savedPeers());
+        try (ClientRouter router = ClientRouter.startToPublish(joining, folder.savedPeers())) {
+            // Unpublished, so that nobody sees it online while the question is open.
+            ShareDestination joined = ShareDestination.open(router, Seed.generate(new SecureRandom()), null);
+            folder.keepPeersOf(router);
             if (router.isTooSmallToHideIn()) smallNetwork.require();
+            joined.close();
+            ShareDestination.open(router, keys, this::admit);
             if (!isResumed) folder.write(link.name(), new byte[0]);
             onOnline.accept(link);
             serveAdmitted(router::isRunning, progress);
         } catch (IOException e) {
-            throw diskProblem(e);
+            throw KeptShare.diskProblem(e);
         }
     }
 
@@ -172,15 +150,19 @@ public final class Offer implements Closeable {
         if (!(channel.receive() instanceof ShareMessage.Hello hello)) throw new Malformed("no greeting");
         // Before anything is sent, or a restart would let a second person in.
         folder.write(link.name(), hello.claim());
-        channel.send(new ShareMessage.Files(manifest));
+        // No byte of an empty file is asked for, so nothing else would notice that it has been written since.
+        for (Attachment file : files) {
+            if (file.length() == 0) read(file, 0, channel);
+        }
+        for (ShareMessage piece : ShareMessage.Files.inPieces(manifest)) channel.send(piece);
         ShareMessage request = channel.receive();
         if (request instanceof ShareMessage.Fetch fetch) {
             send(fetch, channel, progress);
             request = channel.receive();
         }
         if (request != Signal.DONE) throw new Malformed("an unexpected request");
-        folder.delete(SECRET);
-        folder.deleteAll();
+        folder.delete(KeptShare.SECRET);
+        folder.closeAndDelete();
         try {
             channel.send(Signal.DONE);
             channel.flush();
@@ -210,7 +192,8 @@ public final class Offer implements Closeable {
 
     private static byte[] read(Attachment file, long at, Channel channel) throws Broken, Problem {
         try {
-            return file.read(at, (int) Math.min(Manifest.BLOCK - at % Manifest.BLOCK, file.length() - at));
+            return file.read(
+                    at, (int) Math.min(Attachment.READ_BYTES - at % Attachment.READ_BYTES, file.length() - at));
         } catch (IOException e) {
             channel.send(Signal.CHANGED);
             channel.flush();
@@ -219,9 +202,5 @@ public final class Offer implements Closeable {
                     e,
                     "Share it again, and hand over the link that you then get.");
         }
-    }
-
-    private static Problem diskProblem(IOException failure) {
-        return Problem.cannot("keep the state of this share", failure, "Choose another --data.");
     }
 }

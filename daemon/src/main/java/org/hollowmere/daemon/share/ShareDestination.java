@@ -55,8 +55,12 @@ final class ShareDestination implements Destination.Listener {
             throws Problem {
         return router.join(loop -> {
             var opened = new ShareDestination(loop, keys, admits);
-            return new ClientRouter.Opening<>(opened, opened.ready, () -> loop.execute(opened.destination::close));
+            return new ClientRouter.Opening<>(opened, opened.ready, opened::close);
         });
+    }
+
+    void close() {
+        loop.execute(destination::close);
     }
 
     Channel connect(Address peer) throws Channel.Broken, Problem {

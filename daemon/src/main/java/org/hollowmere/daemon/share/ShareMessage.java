@@ -1,5 +1,7 @@
 package org.hollowmere.daemon.share;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -12,7 +14,20 @@ sealed interface ShareMessage {
     /** Opens every stream. The first {@code claim} that the sender sees is the only one that it serves. */
     record Hello(byte[] secret, byte[] claim) implements ShareMessage {}
 
-    record Files(Manifest manifest) implements ShareMessage {}
+    /** The next entries of the manifest. A long one would not cross a slow line within one message's deadline. */
+    record Files(Manifest piece, boolean isLast) implements ShareMessage {
+        private static final int ENTRIES = 16;
+
+        static List<Files> inPieces(Manifest manifest) {
+            List<Manifest.Entry> all = manifest.files();
+            var pieces = new ArrayList<Files>();
+            for (int start = 0; start < all.size(); start += ENTRIES) {
+                int end = Math.min(all.size(), start + ENTRIES);
+                pieces.add(new Files(new Manifest(all.subList(start, end)), end == all.size()));
+            }
+            return pieces;
+        }
+    }
 
     /** Asks for that file from that offset, and for all the files after it. */
     record Fetch(int index, long offset) implements ShareMessage {}
@@ -34,10 +49,11 @@ sealed interface ShareMessage {
         return in.end(
                 switch (in.u8()) {
                     case 1 -> new Hello(in.bytes(ShareLink.SECRET_BYTES), in.bytes(CLAIM_BYTES));
-                    case 2 -> new Files(Manifest.read(in));
+                    case 2 -> new Files(Manifest.read(in), true);
                     case 3 -> new Fetch(in.u16(), in.i64());
                     case 4 -> new Data(in.rest());
                     case 5 -> in.oneOf(Signal.values());
+                    case 6 -> new Files(Manifest.read(in), false);
                     default -> throw new Malformed("a message is of an unknown kind");
                 });
     }
@@ -46,7 +62,8 @@ sealed interface ShareMessage {
         WireWriter out = switch (this) {
             case Hello(byte[] secret, byte[] claim) ->
                 new WireWriter().u8(1).bytes(secret).bytes(claim);
-            case Files(Manifest manifest) -> new WireWriter().u8(2).bytes(manifest.toBytes());
+            case Files(Manifest piece, boolean isLast) ->
+                new WireWriter().u8(isLast ? 2 : 6).bytes(piece.toBytes());
             case Fetch(int index, long offset) ->
                 new WireWriter().u8(3).u16(index).i64(offset);
             case Data(byte[] bytes) -> new WireWriter(bytes.length + 1).u8(4).bytes(bytes);

@@ -6,8 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.text.Problem;
@@ -15,9 +19,14 @@ import org.hollowmere.text.Problem;
 /** What one end of a share keeps until it is done. Only its user can read it, and only one program has it open. */
 final class WorkFolder implements Closeable {
     private static final String LOCK = "lock";
+    private static final String PEERS = "peers";
+    private static final Duration SAVE_PEERS_EVERY = Duration.ofSeconds(5);
+    private static final int DELETE_TRIES = 5;
+    private static final Duration DELETE_PAUSE = Duration.ofMillis(100);
 
     private final Path folder;
     private final Closeable lock;
+    private boolean isClosed;
 
     private WorkFolder(Path folder, Closeable lock) {
         this.folder = folder;
@@ -25,13 +34,15 @@ final class WorkFolder implements Closeable {
     }
 
     static WorkFolder open(Path folder) throws IOException, Problem {
+        return tryOpen(folder)
+                .orElseThrow(() -> new Problem("The same command is running already.", "Wait for it, or stop it."));
+    }
+
+    /** Empty if another program has it open. */
+    static Optional<WorkFolder> tryOpen(Path folder) throws IOException {
         if (Files.isSymbolicLink(folder)) throw new IOException(folder + " is a link");
         PrivateFiles.createDirectories(folder);
-        return new WorkFolder(
-                folder,
-                LockFile.tryLock(folder.resolve(LOCK))
-                        .orElseThrow(
-                                () -> new Problem("The same command is running already.", "Wait for it, or stop it.")));
+        return LockFile.tryLock(folder.resolve(LOCK)).map(lock -> new WorkFolder(folder, lock));
     }
 
     Path resolve(String name) {
@@ -63,12 +74,52 @@ final class WorkFolder implements Closeable {
         if (Files.exists(resolve(name))) PrivateFiles.delete(resolve(name));
     }
 
-    void deleteAll() throws IOException {
-        PrivateFiles.deleteTree(folder);
+    byte[] savedPeers() throws IOException {
+        return read(PEERS).orElse(new byte[0]);
+    }
+
+    /** With the same guards at the next run, another end that makes this one restart draws no new ones. */
+    void keepPeersOf(ClientRouter router) throws IOException, Problem {
+        write(PEERS, router.savedPeers());
+        Thread.startVirtualThread(() -> {
+            try {
+                do Thread.sleep(SAVE_PEERS_EVERY);
+                while (savePeers(router.savedPeers()));
+            } catch (Problem | InterruptedException _) {
+                // The router has stopped.
+            }
+        });
+    }
+
+    /**
+     * Closes it, since FUSE and NFS keep a deleted file under another name while it is open, and for a moment after. What cannot
+     * be deleted stays, and changes no outcome.
+     */
+    synchronized void closeAndDelete() {
+        for (int tries = 0; tries < DELETE_TRIES; tries++) {
+            try {
+                close();
+                PrivateFiles.deleteTree(folder);
+                return;
+            } catch (IOException _) {
+                LockSupport.parkNanos(DELETE_PAUSE.toNanos());
+            }
+        }
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
+        isClosed = true;
         lock.close();
+    }
+
+    /** False once it is closed. */
+    private synchronized boolean savePeers(byte[] peers) {
+        try {
+            if (!isClosed && !Arrays.equals(peers, savedPeers())) write(PEERS, peers);
+        } catch (IOException _) {
+            // The last that were saved stay.
+        }
+        return !isClosed;
     }
 }

@@ -1,6 +1,8 @@
 package org.hollowmere.daemon.share;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -10,10 +12,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.hollowmere.attachment.LocalFile;
+import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.testnet.LocalRouter;
+import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.testing.Disks;
 import org.hollowmere.testing.Seeds;
+import org.hollowmere.text.Problem;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -115,6 +122,58 @@ class ShareIT {
         assertThat(start(careful, "--bootstrap", "bootstrap").finish().err()).contains("add --small-network");
         get(link, "to").finish().succeeded();
         assertThat(root.resolve("to/file-1.txt")).hasContent("The ledger");
+    }
+
+    @Test
+    void aShareCannotBeFoundWhileItsSenderIsAsked() throws Exception {
+        Path note = Files.writeString(root.resolve("note.txt"), "The ledger");
+        var joining = new BootstrapOptions(
+                BootstrapOptions.cardsFrom(NETWORK.testnet().directory().resolve("bootstrap")),
+                true,
+                RouterConfig.NO_LIMIT);
+        var kept = new KeptShare(root.resolve("shares"), List.of(note), List.of(note));
+        try (Offer offer = Offer.open(kept, List.of(LocalFile.of(note)))) {
+            Consent looksAndDeclines = () -> {
+                String address = offer.link().address().revealText();
+                throw new Problem(
+                        assertDoesNotThrow(() -> Run.hollowmere("ping", address, "--data", NETWORK.data(0)))
+                                .err(),
+                        "");
+            };
+            assertThatThrownBy(() -> offer.serve(joining, looksAndDeclines, _ -> {}, new ShareTest.Notes()))
+                    .hasMessageContaining("not_found");
+        }
+    }
+
+    @Test
+    void aWaitingShareSavesItsGuardsAgain() throws Exception {
+        share(Files.writeString(root.resolve("note.txt"), "The ledger")).awaitLine("hollowmere-share:");
+        Path peers = Disks.files(root.resolve("data/shares")).stream()
+                .filter(file -> file.endsWith("peers"))
+                .findFirst()
+                .orElseThrow();
+        Files.delete(peers);
+
+        Run.await("the peers", () -> Files.exists(peers));
+    }
+
+    @Test
+    void aDiskThatReportsNoSizeTakesTheFiles() throws Exception {
+        String link =
+                share(Files.writeString(root.resolve("note.txt"), "The ledger")).awaitLine("hollowmere-share:");
+        String script = "mount -t ramfs none $0 && $1 get $2 --to $0/to --testnet --bootstrap $3 >&2 && cat $0/to/*";
+        runs.add(Run.program(
+                "unshare",
+                "-rm",
+                "sh",
+                "-c",
+                script,
+                Files.createDirectory(root.resolve("memory")),
+                LocalRouter.launcher(),
+                link,
+                NETWORK.testnet().directory().resolve("bootstrap")));
+
+        assertThat(runs.getLast().finish().succeeded()).isEqualTo("The ledger");
     }
 
     private Path randomFile() throws IOException {

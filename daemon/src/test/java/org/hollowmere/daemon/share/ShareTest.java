@@ -14,8 +14,12 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.hollowmere.attachment.Attachment;
 import org.hollowmere.attachment.LocalFile;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.wire.Base32;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.share.ShareMessage.Data;
 import org.hollowmere.daemon.share.ShareMessage.Fetch;
@@ -30,13 +34,20 @@ import org.junit.jupiter.api.io.TempDir;
 class ShareTest {
     private static final Fetcher.Patience NONE =
             new Fetcher.Patience(Duration.ZERO, Duration.ZERO, Duration.ZERO, Duration.ZERO);
-    private static final Progress QUIET = new Progress() {
+
+    static final class Notes implements Progress {
+        private final List<String> all = new ArrayList<>();
+
         @Override
         public void onBytes(long bytes, long total) {}
 
         @Override
-        public void onNote(String note) {}
-    };
+        public void onNote(String note) {
+            all.add(note);
+        }
+    }
+
+    private final Notes progress = new Notes();
 
     @TempDir
     Path root;
@@ -186,17 +197,117 @@ class ShareTest {
         assertThat(sent.getLast()).isEqualTo(Signal.CHANGED);
     }
 
+    @Test
+    void soDoesOneThatWasEmpty() throws Exception {
+        Files.writeString(root.resolve("original"), "");
+        try (Offer offer = offer(false)) {
+            Files.writeString(root.resolve("original"), "written since");
+            assertThatThrownBy(() -> serve(offer, 1, Signal.DONE)).hasMessageContaining("has changed");
+        }
+        assertThat(sent).containsExactly(Signal.CHANGED);
+    }
+
+    @Test
+    void aNewLinkEndsTheOldOneHoweverItsFilesAreNamed() throws Exception {
+        Path one = root.resolve("original");
+        Path two = Files.writeString(root.resolve("second"), "ghi");
+        Path alias = Files.createSymbolicLink(root.resolve("alias"), two);
+        for (List<Path> named : List.of(List.of(two, one), List.of(one), List.of(alias))) {
+            String old;
+            try (Offer running = offer(List.of(root), one, two)) {
+                old = running.link().revealText();
+                assertThatThrownBy(kept(named, named.toArray(Path[]::new))::giveUpEarlier)
+                        .hasMessageContaining("still running, so no link was given up");
+            }
+            assertThat(kept(named, named.toArray(Path[]::new)).giveUpEarlier()).isOne();
+            try (Offer again = offer(List.of(root), one, two)) {
+                assertThat(again.link().revealText()).isNotEqualTo(old);
+            }
+        }
+    }
+
+    @Test
+    void aNewLinkThatEndsNoneIsRefusedAndSparesOtherShares() throws Exception {
+        String link = linkOf(false).revealText();
+        Path copy = Files.copy(root.resolve("original"), root.resolve("copy"));
+
+        assertThatThrownBy(kept(List.of(copy), copy)::giveUpEarlier).hasMessageContaining("no link was given up");
+        assertThat(linkOf(false).revealText()).isEqualTo(link);
+    }
+
+    @Test
+    void aShareThatListsNoSourcesKeepsItsLinkUntilItIsGivenUp() throws Exception {
+        Path file = root.resolve("original");
+        String name = Base32.encode(
+                Arrays.copyOf(new SodiumCrypto().hash(file.toString().getBytes(UTF_8)), 10));
+        Path secret = Files.createDirectories(root.resolve("shares/" + name)).resolve("secret");
+        Files.write(secret, new byte[32]);
+
+        linkOf(false);
+        assertThat(secret).hasBinaryContent(new byte[32]);
+        Files.delete(secret.resolveSibling("sources"));
+        assertThat(kept(List.of(file), file).giveUpEarlier()).isOne();
+        assertThat(secret).doesNotExist();
+    }
+
+    @Test
+    void theLongestListCrossesInShortMessages() throws Exception {
+        String folders = ("f".repeat(200) + "/").repeat(4);
+        var manifest = new Manifest(IntStream.range(0, Manifest.MAX_FILES)
+                .mapToObj(number -> entry(folders + number, ""))
+                .toList());
+        var script = new ArrayList<ShareMessage>(ShareMessage.Files.inPieces(manifest));
+
+        assertThat(script).allMatch(piece -> piece.toBytes().length <= 16 << 10);
+        fetch(script.toArray(ShareMessage[]::new));
+        assertThat(filesBelow(root.resolve("to"))).hasSize(Manifest.MAX_FILES);
+    }
+
+    @Test
+    void aListWithoutEndIsRefused() {
+        var piece = new ShareMessage.Files(new Manifest(List.of(entry("a", ""))), false);
+        var script = new ShareMessage[Manifest.MAX_FILES + 1];
+        Arrays.fill(script, piece);
+
+        assertThatThrownBy(() -> fetch(script)).hasMessageContaining("too many files");
+    }
+
+    @Test
+    void theReceiverIsToldOfEachNameThatIsChanged() throws Exception {
+        fetch(files(entry("fees (net).txt", ""), entry("memo.txt", "")));
+
+        assertThat(progress.all)
+                .filteredOn(note -> note.contains("becomes"))
+                .containsExactly("“fees (net).txt” becomes “fees _net_.txt”.");
+    }
+
+    /** No path can name the inner folders, so not even root can delete them. */
+    @Test
+    void whatCannotBeTidiedUpChangesNoOutcome() throws Exception {
+        String deep = ("d".repeat(250) + "/").repeat(10);
+        Path outer = Files.createDirectories(
+                root.resolve("to/unfinished-" + linkOf(false).name() + "/" + deep));
+        Files.createDirectories(root.resolve("inner/" + deep));
+        Files.move(root.resolve("inner"), outer.resolve("inner"));
+        try {
+            assertThat(fetch(files(entry("a", "abc")), data("abc"), Signal.DONE))
+                    .containsExactly(root.resolve("to/a"));
+        } finally {
+            Files.move(outer.resolve("inner"), root.resolve("inner"));
+        }
+    }
+
     /** Its router stops after that one stream. */
     private void serve(Offer offer, int claim, ShareMessage request) throws Exception {
         var hello = new Hello(offer.link().secret(), claim(claim));
         offer.admit(new Script(hello, request), hello.toBytes());
         var online = new ArrayDeque<>(List.of(true, false));
-        offer.serveAdmitted(online::remove, QUIET);
+        offer.serveAdmitted(online::remove, progress);
     }
 
     private List<Path> fetch(ShareMessage... script) throws Exception {
         var sender = new Script(script);
-        try (var fetcher = new Fetcher(linkOf(false), root.resolve("to"), QUIET)) {
+        try (var fetcher = new Fetcher(linkOf(false), root.resolve("to"), progress)) {
             return fetcher.fetch(() -> sender, NONE);
         }
     }
@@ -209,7 +320,18 @@ class ShareTest {
 
     private Offer offer(boolean newLink) throws Problem {
         Path file = root.resolve("original");
-        return Offer.open(root.resolve("shares"), List.of(file), List.of(LocalFile.of(file)), newLink);
+        if (newLink) kept(List.of(file), file).giveUpEarlier();
+        return Offer.open(kept(List.of(file), file), List.of(LocalFile.of(file)));
+    }
+
+    private Offer offer(List<Path> named, Path... files) throws Problem {
+        var attachments = new ArrayList<Attachment>();
+        for (Path file : files) attachments.add(LocalFile.of(file));
+        return Offer.open(kept(named, files), attachments);
+    }
+
+    private KeptShare kept(List<Path> named, Path... files) throws Problem {
+        return new KeptShare(root.resolve("shares"), named, List.of(files));
     }
 
     private List<Path> filesBelow(Path folder) throws IOException {
@@ -225,11 +347,11 @@ class ShareTest {
     }
 
     private static ShareMessage files(Manifest.Entry... entries) {
-        return new ShareMessage.Files(new Manifest(List.of(entries)));
+        return new ShareMessage.Files(new Manifest(List.of(entries)), true);
     }
 
     private static Manifest.Entry entry(String name, String content) {
-        return new Manifest.Entry(name, content.length(), Manifest.newHash().digest(content.getBytes(UTF_8)));
+        return new Manifest.Entry(name, content.length(), Attachment.newSha256().digest(content.getBytes(UTF_8)));
     }
 
     private static Data data(String content) {

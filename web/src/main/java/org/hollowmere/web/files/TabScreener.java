@@ -63,7 +63,7 @@ public final class TabScreener implements Screener {
     }
 
     @Override
-    public Screening screen(long length, InputStream content) throws IOException {
+    public Screening screen(String name, long length, InputStream content) throws IOException {
         var version = new FileVersion(length);
         byte[] start = version.readNext(content);
         Format format = Format.of(start);
@@ -74,6 +74,7 @@ public final class TabScreener implements Screener {
             format = format.inViewOf(start, bytes);
             if (keeps) picture.write(bytes);
         }
+        format = format.called(name);
         if (format.verdictAsItIs().isPresent())
             return new Screening(Report.of(format.verdictAsItIs().get(), format), version, List.of());
         if (ending == null) return heldBack("tab_file_other_kind", format, version);

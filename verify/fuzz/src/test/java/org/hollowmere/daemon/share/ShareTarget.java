@@ -18,7 +18,7 @@ public final class ShareTarget implements Target {
         switch (in.below(3)) {
             case 0 -> ShareLink.parse(new String(in.rest(), StandardCharsets.UTF_8));
             case 1 -> {
-                if (ShareMessage.read(in.rest()) instanceof ShareMessage.Files(Manifest manifest)) check(manifest);
+                if (ShareMessage.read(in.rest()) instanceof ShareMessage.Files files) check(files.piece());
             }
             default -> {
                 List<Manifest.Entry> files = Arrays.stream(
