@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -23,6 +24,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -60,6 +62,7 @@ import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.file.Import;
+import org.hollowmere.mail.file.OneCopyStorage;
 import org.hollowmere.mail.file.Scratch;
 import org.hollowmere.mail.file.Stamp;
 import org.hollowmere.mail.hosts.HostedMail;
@@ -731,6 +734,50 @@ class HostedMailTest extends MailStories {
                 new MailStore(moveWith(files, Token.issue(group.root, firstHosts, "another", quota)), Scratch::new)) {
             assertThat(Mail.texts(moved)).isEqualTo(why.endsWith("deleted") ? List.of() : List.of("unread", "last"));
         }
+    }
+
+    @Test
+    void messagesThatAreShorterThanTheirFingerprintsCanMove(@TempDir Path here) throws Exception {
+        quota = 8 * QUOTA;
+        reopen();
+        try (MailStore old = Mail.open(OneCopyStorage.open(here.resolve("box.db"), quota, false))) {
+            for (int stream = 0; stream < 20; stream++) {
+                String label = StreamLabels.of(stream);
+                old.store(
+                        IntStream.range(0, 4000)
+                                .mapToObj(seq -> stored(label, seq, "x"))
+                                .toList(),
+                        start,
+                        _ -> {});
+            }
+            move(old);
+        }
+
+        assertThat(texts()).hasSize(80_000);
+    }
+
+    @Test
+    void aMoveKeepsTheGapThatASalvageHasLeft(@TempDir Path here) throws Exception {
+        Path file = here.resolve("box.db");
+        try (MailStore old = Mail.open(file)) {
+            var inflow = new MailStore.Inflow(0, 0, new byte[0]);
+            for (int seq = 0; seq < 4; seq++) {
+                Arrival it = stored(StreamLabels.of(1), seq, "message " + seq);
+                old.store(List.of(new Arrival(it.stored(), it.key(), it.deadline(), inflow)), start, _ -> {});
+            }
+        }
+        Files.writeString(
+                file,
+                Files.readString(file, StandardCharsets.ISO_8859_1).replace("message 1", "\0".repeat(9)),
+                StandardCharsets.ISO_8859_1);
+        OneCopyStorage.salvage(file);
+        try (MailStore old = Mail.open(file)) {
+            move(old);
+        }
+
+        assertThat(Mail.read(store))
+                .map(it -> Objects.requireNonNull(it.message().posting()).followsGap())
+                .containsExactly(false, true, false);
     }
 
     @Test

@@ -65,7 +65,11 @@ final class FullMailboxWarning {
             case TOO_MANY_KEYS ->
                 "It had no room for more keys, which it keeps for 8 days, so it took only a few new ones from each sender. To give it more, "
                         + raise;
-            default -> "It had reached its quota. Read its mail, or " + raise;
+            default ->
+                "It had reached its quota. Read its mail, or " + raise
+                        + (hasHosts
+                                ? " The records of many messages that have been read can fill it too, for up to two days."
+                                : "");
         };
     }
 }

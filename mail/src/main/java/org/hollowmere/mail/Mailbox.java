@@ -271,6 +271,14 @@ public final class Mailbox implements Destination.Listener {
                 .filter(_ -> cursor != null && cursor.isHeldUp());
     }
 
+    Optional<String> refusedDropWarning() {
+        return Optional.ofNullable(jobs.store())
+                .filter(MailStore::isDropRefused)
+                .map(
+                        _ -> "The hosts of the mailbox " + plan.name()
+                                + " have no room to open its drop, so senders may be told that it does not exist. It keeps trying. Tell their operator.");
+    }
+
     Optional<String> dropWarning() {
         if (cursor == null || !cursor.pass().reading().lacksLetter()) return Optional.empty();
         return Optional.of("The mailbox " + plan.name()
@@ -341,6 +349,7 @@ public final class Mailbox implements Destination.Listener {
         };
         Consumer<List<String>> onFound = labels -> {
             labels.addAll(queued);
+            if (store().isDropRefused()) sweeps.request();
             if (asker == cursor) found.accept(labels);
         };
         Consumer<StorageFailure> retry =
@@ -396,7 +405,7 @@ public final class Mailbox implements Destination.Listener {
                 _ -> {
                     isProbing = false;
                     onNotAway(false);
-                    if (!hasBeenAnswered) jobs.run(Mailbox::warmUp, _ -> onWarm(), _ -> {});
+                    if (!hasBeenAnswered) warmUp();
                     hasBeenAnswered = true;
                 },
                 failure -> {
@@ -409,6 +418,10 @@ public final class Mailbox implements Destination.Listener {
                 });
     }
 
+    private void warmUp() {
+        jobs.run(Mailbox::warmUp, _ -> onWarm(), _ -> sweeps.begin());
+    }
+
     private static boolean warmUp(MailStore store) throws StorageFailure {
         store.warmUp();
         Drop drop = store.storage().drop().orElse(null);
@@ -418,7 +431,8 @@ public final class Mailbox implements Destination.Listener {
 
     private void onWarm() {
         isWarm = true;
-        if (store().awaitsThirdHost()) sweeps.request();
+        sweeps.begin();
+        if (store().awaitsThirdHost() || store().isDropRefused()) sweeps.request();
         if (!hasLoggedRestore) logRestore();
     }
 
@@ -441,6 +455,7 @@ public final class Mailbox implements Destination.Listener {
 
     private void onStored(List<Verdict> verdicts) {
         fullWarning.note(verdicts);
+        if (verdicts.contains(Verdict.OVER_QUOTA) || verdicts.contains(Verdict.DISK_FULL)) sweeps.request();
         if (cursor != null) cursor.onNews();
     }
 

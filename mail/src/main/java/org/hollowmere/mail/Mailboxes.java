@@ -223,6 +223,7 @@ public final class Mailboxes {
         for (Mailbox mailbox : online.values()) {
             mailbox.fullWarning().warning().ifPresent(warnings::add);
             mailbox.congestionWarning().ifPresent(warnings::add);
+            mailbox.refusedDropWarning().ifPresent(warnings::add);
             mailbox.dropWarning().ifPresent(warnings::add);
             mailbox.heldUpWarning().ifPresent(warnings::add);
             mailbox.restoredWarning().ifPresent(warnings::add);

@@ -14,6 +14,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Sleep;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.history.Scratch;
 import org.hollowmere.lab.machine.Scheduler;
@@ -33,7 +34,9 @@ import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.host.StoreHost;
 import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +66,9 @@ final class World {
         final SeatKey key;
         List<LyingHost.Lie> lies = List.of();
         DenyingHost.Denial denial = DenyingHost.Denial.NONE;
+        /** As a host of 4498513b does not, if that is of several boxes. */
+        boolean allowsListing = true;
+
         private @Nullable StoreHost running;
 
         Host(SeatKey key) {
@@ -117,9 +123,22 @@ final class World {
 
                 @Override
                 public byte[] answer(Address caller, byte[] request, RpcTransport.Server server) {
-                    return (lies.isEmpty() ? otherwise : liar).answer(caller, request, server);
+                    byte[] answer = (lies.isEmpty() ? otherwise : liar).answer(caller, request, server);
+                    return allowsListing ? answer : withoutListing(answer);
                 }
             };
+        }
+
+        private byte[] withoutListing(byte[] answer) {
+            try {
+                Response.Envelope given = Response.Envelope.parse(answer, key.view(), key.address());
+                if (!(given.response() instanceof Response.Listing)) return answer;
+
+                return new Response.Envelope(given.standing(), Response.Declined.as(Refusal.Reason.NOT_ALLOWED))
+                        .toBytes(key.seed());
+            } catch (Malformed e) {
+                throw new AssertionError(e);
+            }
         }
     }
 

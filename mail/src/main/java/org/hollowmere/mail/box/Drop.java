@@ -10,6 +10,9 @@ public interface Drop {
     /** The same, but one that takes letters already stays under the token that it has, which may be another router's. */
     void openIfShut() throws StorageFailure;
 
+    /** Whether the hosts had no room for its last opening. It does not wait. */
+    boolean lacksRoom();
+
     /** Returns once the hosts refuse letters. */
     void shut() throws StorageFailure;
 }

@@ -51,7 +51,7 @@ public final class MailStore implements AutoCloseable {
     /** Each may have a parcel and a label's fact, with a label of up to a kilobyte in both. */
     public static final int MAX_BATCH_STREAMS = 128;
 
-    private static final long FLOOR_EVERY_MILLIS = Duration.ofHours(1).toMillis();
+    public static final long FLOOR_EVERY_MILLIS = Duration.ofHours(1).toMillis();
 
     /** A start lists fewer in one short page, and a device that sleeps pays for each request. */
     private static final int PICKS_WORTH_ERASING = 8;
@@ -394,6 +394,18 @@ public final class MailStore implements AutoCloseable {
         else if (drop != null) drop.shut();
     }
 
+    /** Returns whether the hosts still have no room to open its drop. It calls none unless they have refused that. */
+    public boolean retryRefusedDrop() throws StorageFailure {
+        Drop drop = storage.drop().orElse(null);
+        if (drop != null && drop.lacksRoom()) drop.open();
+        return isDropRefused();
+    }
+
+    /** It does not wait. */
+    public boolean isDropRefused() {
+        return storage.drop().filter(Drop::lacksRoom).isPresent();
+    }
+
     /** Whether it holds no message that a reader would be shown, now or once a host is back. It does no harm to a reader. */
     public boolean isEmpty(long networkTime) throws StorageFailure {
         var pass = new Pass(-1);
@@ -407,6 +419,11 @@ public final class MailStore implements AutoCloseable {
     /** Of a mailbox that is being deleted, and is empty. Mail that has come meanwhile is left, and then so are the keys. */
     public void eraseLeftovers() throws StorageFailure {
         sweep(true);
+        if (storage.isRemote())
+            inTurn(sweeps, () -> {
+                sweeper.raiseFloor(storage.timeOr(0), Platform.current().wallClock());
+                return true;
+            });
         storage.forgetKeys();
     }
 

@@ -107,6 +107,17 @@ final class Inventory {
         return found.hasNext() ? found.next() : null;
     }
 
+    /** Whether it has that letter, earlier on that message's stream. Only resends that were left out can lie between them. */
+    boolean hasBefore(MessageName message, Position letter) {
+        for (long from : List.of(message.seq() - 1, 0L)) {
+            for (Header it : letters(message.stream(), from)) {
+                if (it.last >= message.seq()) break;
+                if (it.position.equals(letter)) return true;
+            }
+        }
+        return false;
+    }
+
     List<Held> keysOf(Position letter) {
         var keys = new ArrayList<Held>();
         byLetter.with(letter).forEach(keys::add);

@@ -7,8 +7,8 @@ import java.util.List;
  * A letter may come twice, before its predecessor, or after its erasure, but each kind comes mostly in the order of its positions.
  *
  * <p>It gives a letter that any one host shows, after it has tried to write that back. It leaves out, by itself, letters that have
- * expired, that do not open, or whose move has not ended. It gives this run's own parcels once they are confirmed, and not before. One
- * whose write has failed is given only by feeds that begin later.
+ * expired, that do not open, or whose move has not ended. It gives this run's own parcels once their writes have ended: at once if they
+ * are confirmed, and otherwise when a host is heard that has them.
  */
 public interface LetterFeed extends AutoCloseable {
     /** Up to about 1 MiB. It is empty only if it has given all that was confirmed before the feed began, or before the last poll. */

@@ -143,7 +143,7 @@ final class HostCalls implements AutoCloseable {
     Index peekAtNames(Tag box, RecordId after) throws StorageFailure {
         var request = new Request.Scan(NO_CREDENTIAL, box, Optional.of(after), SHORT_PAGE_BYTES, false);
         Index index = call(wait -> shortCalls.index(request, wait), patience.multipliedBy(4));
-        confirm(index.quorum());
+        confirmRead(index.quorum());
         return index;
     }
 
@@ -159,7 +159,7 @@ final class HostCalls implements AutoCloseable {
 
     private Slice scanAll(Request.Scan request) throws StorageFailure {
         Slice slice = call(wait -> longReads.scan(request, Patience.all(wait.limit())), patience.multipliedBy(4));
-        confirm(slice.quorum());
+        confirmRead(slice.quorum());
         return slice;
     }
 
@@ -200,7 +200,7 @@ final class HostCalls implements AutoCloseable {
                     wait -> longReads.scanOnce(request, wait),
                     network.timeouts().straggler().multipliedBy(4));
             if (slice.isPresent()) {
-                confirm(slice.get().quorum());
+                confirmRead(slice.get().quorum());
                 long bytes = slice.get().found().stream()
                         .mapToLong(it -> it.entry().bytes().length)
                         .sum();
@@ -230,7 +230,7 @@ final class HostCalls implements AutoCloseable {
                 wait -> longReads.read(
                         selection, part, credential, after, wanted, ofAll ? Patience.all(wait.limit()) : wait),
                 patience.multipliedBy(4));
-        confirm(page.answered());
+        confirmRead(page.answered());
         return page;
     }
 
@@ -322,8 +322,17 @@ final class HostCalls implements AutoCloseable {
 
     private Slice scan(GroupClient client, Request.Scan request) throws StorageFailure {
         Slice slice = call(wait -> client.scan(request, wait), patience.multipliedBy(4));
-        confirm(slice.quorum());
+        confirmRead(slice.quorum());
         return slice;
+    }
+
+    /** A revocation keeps nobody from reading, so hosts that do not allow that have other rules. */
+    private void confirmRead(Quorum quorum) throws StorageFailure {
+        try {
+            confirm(quorum);
+        } catch (StorageFailure e) {
+            throw e.kind() == Kind.REVOKED ? failure(Refusal.Reason.OTHER_VERSION) : e;
+        }
     }
 
     /** Only being heard shows that a host is up. Congestion just says how long ago that may have been, or that nothing is known. */
@@ -394,7 +403,10 @@ final class HostCalls implements AutoCloseable {
                 new StorageFailure(Kind.DISK_FULL, "The mail hosts are full, or cannot write.", tell);
             case WRONG_DATE -> StorageFailure.late();
             case OTHER_VERSION ->
-                new StorageFailure(Kind.UNAVAILABLE, "The mail hosts run another version of Hollowmere.", tell);
+                new StorageFailure(
+                        Kind.UNAVAILABLE,
+                        "The mail hosts run another version of Hollowmere.",
+                        "Nothing that was confirmed is lost. Ask their operator to upgrade them, or upgrade this router if it is the older.");
             case CATCHING_UP ->
                 new StorageFailure(
                         Kind.UNAVAILABLE,

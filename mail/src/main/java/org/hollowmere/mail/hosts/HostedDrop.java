@@ -43,6 +43,7 @@ public final class HostedDrop implements Drop {
     private @Nullable CompletableFuture<Long> opening;
 
     private boolean isInDoubt;
+    private volatile boolean lacksRoom;
 
     HostedDrop(HostCalls hosts, Address caller, Seed keys, Token token) {
         this.hosts = hosts;
@@ -83,10 +84,16 @@ public final class HostedDrop implements Drop {
     }
 
     @Override
+    public boolean lacksRoom() {
+        return lacksRoom;
+    }
+
+    @Override
     public void shut() throws StorageFailure {
         open(); // Or an opening that is under way could come last.
         synchronized (this) {
             opening = null;
+            lacksRoom = false;
         }
         try {
             register(false);
@@ -115,9 +122,11 @@ public final class HostedDrop implements Drop {
             try {
                 register(true);
                 since = hosts.unbrokenSince();
+                lacksRoom = false;
             } catch (StorageFailure e) {
                 // A mailbox that is full or revoked must still be read.
                 if (e.kind() == StorageFailure.Kind.UNAVAILABLE || e.kind() == StorageFailure.Kind.CONGESTED) throw e;
+                lacksRoom = e.kind() != StorageFailure.Kind.REVOKED;
             }
             Background.await(loading);
             return since;

@@ -6,9 +6,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -23,6 +26,7 @@ import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StoredLetter;
 import org.hollowmere.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Cursor;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Slice;
@@ -46,7 +50,7 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     /** Of the letters that wait for a reader who lags. It must then scan for them. */
     private static final int MAX_FRESH_BYTES = 2 << 20;
 
-    /** For so long an earlier run's write may still be on its way. */
+    /** For so long a write that has failed, or an earlier run's, may still be on its way. */
     private static final Duration UNSETTLED = Duration.ofSeconds(70);
 
     private static final Duration AUDIT_WHILE_UNSETTLED = Duration.ofSeconds(5);
@@ -170,8 +174,10 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     private final HostedFacts facts;
     private final Consumer<HostedFeed> onClosed;
 
-    /** The letters that have been given, and this run's parcels, which come from memory or not at all. */
+    /** The letters that have been given, and this run's parcels, which come from memory unless their writes fail. */
     private final Recent met = new Recent();
+    /** For each parcel that this run is writing, where the hosts' logs had been read to before. */
+    private final Map<Position, Cursor> beingWritten = new HashMap<>();
 
     private final Selection ofLetters;
     private final Selection ofAll;
@@ -188,6 +194,7 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     private final long beganAt = Platform.current().nanoTime();
     private long auditedAt = beganAt;
     private long doubtedAt = beganAt;
+    private OptionalLong writeFailedAt = OptionalLong.empty();
     private boolean isClosed;
     private volatile Runnable onNews = () -> {};
     private volatile boolean hasHeardAll;
@@ -266,12 +273,21 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     }
 
     /** This run has begun to write it. */
-    void onWriting(Position parcel) {
+    synchronized void onWriting(Position parcel) {
+        beingWritten.put(parcel, log.place());
         met.add(letters.id(parcel), MailFormat.KEPT);
+    }
+
+    /** Some host may have it all the same, where it takes room until it is shown and acknowledged. */
+    synchronized void onFailed(Position parcel) {
+        met.remove(letters.id(parcel));
+        log.goBackTo(Objects.requireNonNull(beingWritten.remove(parcel)));
+        writeFailedAt = OptionalLong.of(Platform.current().nanoTime());
     }
 
     void onConfirmed(Parcel parcel) {
         synchronized (this) {
+            beingWritten.remove(parcel.position());
             parcels.add(new Fresh(parcel.position(), parcel.size(), parcel, null));
         }
         changed.raise();
@@ -309,9 +325,10 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
 
     @Override
     public synchronized boolean onTick() {
+        boolean awaitsFailedWrite = writeFailedAt.stream().anyMatch(at -> auditedAt - at < UNSETTLED.toNanos());
         Duration period = !Futures.hasPassed(UNSETTLED, beganAt)
                 ? AUDIT_WHILE_UNSETTLED
-                : hasHeardAll ? AUDIT_PERIOD : AUDIT_WHILE_UNHEARD;
+                : hasHeardAll && !awaitsFailedWrite ? AUDIT_PERIOD : AUDIT_WHILE_UNHEARD;
         if (audit.isPending() || !Futures.hasPassed(period, auditedAt)) return false;
         if (Futures.hasPassed(AUDIT_PERIOD, doubtedAt)) {
             doubtedAt = Platform.current().nanoTime();

@@ -153,7 +153,12 @@ public final class HostedMail implements MailStorage {
         } finally {
             synchronized (unsettled) {
                 unsettled.removeAll(deadlines.keySet());
-                for (HostedFeed feed : feeds) confirmed.forEach(feed::onConfirmed);
+                var failed = new HashSet<>(deadlines.keySet());
+                confirmed.forEach(it -> failed.remove(it.position()));
+                for (HostedFeed feed : feeds) {
+                    confirmed.forEach(feed::onConfirmed);
+                    failed.forEach(feed::onFailed);
+                }
             }
         }
     }

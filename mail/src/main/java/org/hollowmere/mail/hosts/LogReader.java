@@ -48,8 +48,22 @@ final class LogReader {
     }
 
     /** The next read begins at the start of each log. */
-    void rewind() {
+    synchronized void rewind() {
         places = new ConcurrentHashMap<>();
+    }
+
+    Cursor place() {
+        return new Cursor(Map.copyOf(places));
+    }
+
+    /** The next read begins no later than an earlier {@link #place}. */
+    synchronized void goBackTo(Cursor earlier) {
+        var back = new ConcurrentHashMap<Address, Place>();
+        places.forEach((host, now) -> {
+            Place then = earlier.places().get(host);
+            if (then != null && then.log() == now.log()) back.put(host, then.position() < now.position() ? then : now);
+        });
+        places = back;
     }
 
     boolean hasRead(Address host) {

@@ -169,8 +169,10 @@ public final class Move {
                 parcel.letters().removeIf(it -> emptied.contains(it.seq()));
                 if (parcel.letters().isEmpty()) continue;
                 Position at = move.withNumber(parcels.incrementAndGet());
-                records.add(
-                        parcel.at(at).after(known.follow(letter.stream(), at)).toItem());
+                Position previous = known.follow(letter.stream(), at);
+                // No parcel has the last number, so readers find the same gap at the hosts.
+                if (mail.continuity().restored() && ledger.lacksPredecessor(letter)) previous = move.withNumber(-1);
+                records.add(parcel.at(at).after(previous).toItem());
                 for (Fact fact : derived) records.add(FactFormat.toItem(about(at, fact), next));
                 known.onMoving(parcel);
             }

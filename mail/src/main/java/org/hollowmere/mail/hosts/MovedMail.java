@@ -2,6 +2,7 @@ package org.hollowmere.mail.hosts;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.Rows;
 import org.hollowmere.mail.facts.StorageFailure;
@@ -28,6 +30,7 @@ import org.hollowmere.store.wire.Suite;
 final class MovedMail implements AutoCloseable {
     private static final int FINGERPRINT_BYTES = 16;
 
+    private static final int RECORD_BYTES = Fact.MAX_ENTRIES * FINGERPRINT_BYTES;
     // The versions of the records.
     private static final long FINGERPRINTS = 0;
     private static final long REACHES = 1;
@@ -145,11 +148,16 @@ final class MovedMail implements AutoCloseable {
                 .isEmpty();
     }
 
-    /** Of what has been moving since the last call. They are shorter than that mail. */
+    /** Of what has been moving since the last call. */
     List<Item> takeFingerprints(Supplier<Position> next) {
         byte[] all = unwritten.toBytes();
         unwritten = new WireWriter();
-        return all.length == 0 ? List.of() : List.of(new Item(new Name(Section.MOVED, next.get()), FINGERPRINTS, all));
+        var records = new ArrayList<Item>();
+        for (int from = 0; from < all.length; from += RECORD_BYTES) {
+            byte[] some = Arrays.copyOfRange(all, from, Math.min(all.length, from + RECORD_BYTES));
+            records.add(new Item(new Name(Section.MOVED, next.get()), FINGERPRINTS, some));
+        }
+        return records;
     }
 
     @Override

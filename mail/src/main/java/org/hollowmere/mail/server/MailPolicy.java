@@ -134,7 +134,8 @@ public final class MailPolicy implements Policy {
     @Override
     public long leavesFree(Entry entry) {
         if (entry.bytes().length == Revocation.SIZE) return 0;
-        if (DropFormat.isOfDrop(entry.bytes())) return DropFormat.isLetter(entry) ? FREE_FOR_READING_BYTES : 0;
+        if (DropFormat.isOfDrop(entry.bytes()))
+            return DropFormat.isLetter(entry) || opensDrop(entry) ? FREE_FOR_READING_BYTES : 0;
         return MailFormat.isMail(entry) ? FREE_FOR_READING_BYTES : yieldsToAcks(entry) ? FREE_FOR_ACKS_BYTES : 0;
     }
 
@@ -142,7 +143,14 @@ public final class MailPolicy implements Policy {
     @Override
     public boolean mayUseReserve(Entry entry) {
         if (entry.bytes().length == Revocation.SIZE) return true;
-        return DropFormat.isOfDrop(entry.bytes()) ? entry.kind() == DropFormat.ERASURE : !MailFormat.isMail(entry);
+        return DropFormat.isOfDrop(entry.bytes())
+                ? entry.kind() == DropFormat.ERASURE || opensDrop(entry)
+                : !MailFormat.isMail(entry);
+    }
+
+    /** Without these, senders would be told that a drop is deleted, and not that it is full. */
+    private static boolean opensDrop(Entry ofDrop) {
+        return ofDrop.kind() == DropFormat.REGISTRATION || ofDrop.kind() == DropFormat.CARD;
     }
 
     /** A reader begins by listing a month of facts. */
