@@ -331,7 +331,7 @@ class HostedStorageTest {
     }
 
     @Test
-    void aFailedParcelIsGivenOnlyByLaterFeedsEvenIfOneSilentHostAloneHasIt() throws Exception {
+    void aFailedParcelIsGivenByEveryFeedEvenIfOneSilentHostAloneHasIt() throws Exception {
         World.run(Seeds.of(5), world -> {
             var run = new Run(world);
             LetterFeed open = run.mail.letters();
@@ -350,7 +350,7 @@ class HostedStorageTest {
             world.hosts.getLast().machine.setPaused(false);
 
             assertThat(drainFor(later, world, 100)).containsExactly(failed);
-            assertThat(drainFor(open, world, 100)).containsExactly(stored);
+            assertThat(drainFor(open, world, 100)).containsExactlyInAnyOrder(stored, failed);
         });
     }
 
