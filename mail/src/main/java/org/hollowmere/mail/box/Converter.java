@@ -20,7 +20,10 @@ public interface Converter {
         /** If so, no reader has left a trace, and the letters need not be met. */
         boolean isEmpty();
 
-        /** Writes those parcels again whose streams could not be told apart. Only before any reader has gone by facts. */
+        /** Whether a record tells of mail that was shown, or labelled, and may still be stored. */
+boolean tellsOfLetters() throws StorageFailure;
+
+/** Writes those parcels again whose streams could not be told apart. Only before any reader has gone by facts. */
         void separateStreams(Records parcels) throws StorageFailure;
 
         void meet(StoredLetter letter) throws StorageFailure;

@@ -164,7 +164,12 @@ public final class SpoolingStorage implements Storage {
     }
 
     @Override
-    public void erase(List<Name> names) throws StorageFailure {
+public boolean writeIfThereIsRoom(List<Item> items) throws StorageFailure {
+return awaitWhole().writeIfThereIsRoom(items);
+}
+
+@Override
+public void erase(List<Name> names) throws StorageFailure {
         awaitWhole().erase(names);
     }
 

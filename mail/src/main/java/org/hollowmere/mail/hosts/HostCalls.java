@@ -256,7 +256,7 @@ final class HostCalls implements AutoCloseable {
     }
 
     /** On its own, since its credential cannot be joined with others. */
-    Receipts writeBack(List<Entry> entries, byte[] credential) throws StorageFailure {
+    Receipts writeAlone(List<Entry> entries, byte[] credential) throws StorageFailure {
         return call(wait -> longWrites.write(entries, credential, wait), patience.multipliedBy(4));
     }
 

@@ -1,5 +1,6 @@
 package org.hollowmere.mail.hosts;
 
+import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,7 +56,8 @@ final class HostedFacts {
     private final long writer = Platform.current().random().nextLong();
     private final AtomicLong count = new AtomicLong();
     private final AtomicLong restoredAt = new AtomicLong();
-    private final AtomicLong listedBallot = new AtomicLong();
+    private final AtomicLong upgradeBegan = new AtomicLong();
+private final AtomicLong listedBallot = new AtomicLong();
     private final Turns starting = new Turns();
     private final Turns taking = new Turns();
 
@@ -118,7 +120,7 @@ final class HostedFacts {
         if (list(ofAll, sink).assurance() != Assurance.ALL) return false;
         if (wasUpgraded || !ofAll) return wasUpgraded;
         try (var _ = starting.take()) {
-            if (!isUpgraded) upgrade(false);
+            if (!isUpgraded) upgrade(false, sink);
         }
         return isUpgraded && listAll(true, sink);
     }
@@ -204,13 +206,14 @@ final class HostedFacts {
         Quorum heard = read(false, sink);
         isUpgraded = marks.contains(Marks.UPGRADED.position());
         if (isUpgraded || marks.contains(Marks.UPGRADED_AT_TWO.position())) return heard;
-        upgrade(true);
+        upgrade(true, sink);
         return read(false, sink);
     }
 
-    private void upgrade(boolean isFirst) throws StorageFailure {
+    private void upgrade(boolean isFirst, FactStore.Sink sink) throws StorageFailure {
+OptionalLong began = upgradeBegan.get() == 0 ? OptionalLong.empty() : OptionalLong.of(Marks.countdownTo(upgradeBegan.get()));
         isUpgraded =
-                marks.contains(Marks.UPGRADED.position()) || upgrade.run(isFirst, () -> records.has(Marks.UPGRADED));
+                marks.contains(Marks.UPGRADED.position()) || upgrade.run(isFirst, began, () -> records.has(Marks.UPGRADED), sink);
     }
 
     /** A move's facts were confirmed before its mark was written, so a listing that begins after the mark was met has them all. */
@@ -255,7 +258,8 @@ final class HostedFacts {
         Position at = item.name().position();
         if (item.name().section() == Section.MARKS) {
             if (item.name().equals(Marks.RESTORED)) restoredAt.accumulateAndGet(item.version(), Math::max);
-            if (item.name().equals(MailFormat.BALLOT)) listedBallot.accumulateAndGet(item.version(), Math::max);
+            if (item.name().equals(Marks.UPGRADE_BEGAN)) upgradeBegan.accumulateAndGet(item.version(), Math::max);
+if (item.name().equals(MailFormat.BALLOT)) listedBallot.accumulateAndGet(item.version(), Math::max);
             for (Fact fact : hidden.getOrDefault(at, List.of())) sink.take(fact);
             hidden.remove(at);
             marks.add(at);

@@ -92,7 +92,7 @@ final class HostedLetters {
             for (List<Entry> some : HostedRecords.batches(ofKind)) {
                 List<Position> positions =
                         some.stream().map(HostedLetters::positionOf).toList();
-                Receipts receipts = hosts.writeBack(some, ofDrop ? drop.credential() : HostCalls.NO_CREDENTIAL);
+                Receipts receipts = hosts.writeAlone(some, ofDrop ? drop.credential() : HostCalls.NO_CREDENTIAL);
                 hosts.confirm(receipts.answered());
                 // A host that could not write does not say what it holds.
                 if (receipts.holdings().values().stream().flatMap(List::stream).anyMatch(Holding::isAbsent))

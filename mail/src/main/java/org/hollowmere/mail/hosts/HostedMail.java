@@ -45,7 +45,8 @@ public final class HostedMail implements MailStorage {
     private final HostCalls hosts;
     private final HostedRecords records;
     private final HostedDrop drop;
-    private final HostedFacts facts;
+    private final HostedUpgrade upgrade;
+private final HostedFacts facts;
     private final HostedLetters letters;
     private final Runnable hangUp;
     private final Set<HostedFeed> feeds = new CopyOnWriteArraySet<>();
@@ -72,10 +73,10 @@ public final class HostedMail implements MailStorage {
         hosts = new HostCalls(network, token, onAnswered);
         records = new HostedRecords(hosts, new MailFormat.Sealer(keys, token));
         drop = new HostedDrop(hosts, network.address(), keys, token);
-        facts = new HostedFacts(
+        upgrade = new HostedUpgrade(records, this::letters, converter);
+facts = new HostedFacts(
                 records,
-                () -> feeds.forEach(HostedFeed::onMoveEnded),
-                new HostedUpgrade(records, this::letters, converter));
+                () -> feeds.forEach(HostedFeed::onMoveEnded), upgrade);
         letters = new HostedLetters(records, drop);
     }
 
@@ -253,8 +254,9 @@ public final class HostedMail implements MailStorage {
 
     @Override
     public void close() {
-        feeds.forEach(HostedFeed::close);
-        hosts.close();
+        upgrade.close();
+feeds.forEach(HostedFeed::close);
+hosts.close();
         hangUp.run();
     }
 

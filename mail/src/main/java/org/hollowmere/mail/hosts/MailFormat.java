@@ -280,4 +280,9 @@ public final class MailFormat implements Format {
     private static byte[] ownerOf(byte[] chain) {
         return Arrays.copyOfRange(chain, Grant.SIZE, Grant.SIZE + Crypto.KEY);
     }
+
+/** The credential of a write of facts that hosts are to admit only as they would new mail. */
+public static byte[] canWait() {
+return new byte[] {1};
+}
 }

@@ -16,7 +16,9 @@ public final class Marks {
     /** The same, but by the word of only two hosts. */
     static final Name UPGRADED_AT_TWO = new Name(Section.MARKS, Position.START.withCount(3));
 
-    /** Hosts refuse a move's mark after this, since floors, which stay two days behind, may then pass its letters. */
+    /** Its version is {@link #countdownTo} the time at which the upgrade began, so the first try's stays. */
+static final Name UPGRADE_BEGAN = new Name(Section.MARKS, Position.START.withCount(4));
+/** Hosts refuse a move's mark after this, since floors, which stay two days behind, may then pass its letters. */
     public static final long MOVE_ENDS_WITHIN_MILLIS = Duration.ofDays(1).toMillis();
 
     private Marks() {}
@@ -25,4 +27,9 @@ public final class Marks {
     public static Name endOfMove(Position record) {
         return new Name(Section.MARKS, record.withNumber(0));
     }
+
+/** It is its own inverse. */
+static long countdownTo(long time) {
+return (1L << 62) - time;
+}
 }

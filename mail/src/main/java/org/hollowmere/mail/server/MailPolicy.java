@@ -1,5 +1,6 @@
 package org.hollowmere.mail.server;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -111,7 +112,8 @@ public final class MailPolicy implements Policy {
                 return latest() - 1000 * at.began() > Marks.MOVE_ENDS_WITHIN_MILLIS
                         ? Admission.refusing(Reason.WRONG_DATE)
                         : upkeep;
-            if (!MailFormat.isMail(entry)) return upkeep;
+            if (!MailFormat.isMail(entry)) return Arrays.equals(credential, MailFormat.canWait()) ? holdings -> forWhatCanWait(entry, grant, holdings) : upkeep;
+
             Admission asNewMail = holdings -> forNewMail(entry.size(), grant, holdings);
             if (at.isMoved()) {
                 RecordId end = MailFormat.idBeside(entry, Marks.endOfMove(at));
@@ -221,7 +223,14 @@ public final class MailPolicy implements Policy {
         return fits(bytes, holdings, hostQuota) ? Optional.empty() : refuse(Reason.DISK_FULL);
     }
 
-    /** Another host can make up records for drops that no tenant has. Those keep out no mail while the disk has room. */
+    private Optional<Refusal> forWhatCanWait(Entry entry, Grant grant, Holdings holdings) throws IOException {
+if (isRevoked(grant, holdings)) return refuse(Reason.NOT_ALLOWED);
+if (holdings.bytesOf(entry.account()) + entry.size() > upkeepWithPicks(grant) / 2) return refuse(Reason.QUOTA);
+
+return fits(entry.size(), holdings, hostQuota) ? Optional.empty() : refuse(Reason.DISK_FULL);
+}
+
+/** Another host can make up records for drops that no tenant has. Those keep out no mail while the disk has room. */
     static boolean fits(long bytes, Holdings holdings, long limit) throws IOException {
         return holdings.bytes() - holdings.bytesOf(DropFormat.NO_TENANT) + bytes <= limit
                 && bytes + KEPT_FREE_BYTES <= holdings.freeDisk();

@@ -1,5 +1,7 @@
 package org.hollowmere.upgrade.mail;
 
+import org.hollowmere.mail.box.Storage.Name;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -53,14 +55,15 @@ final class OldRecords implements Converter.Conversion {
             OldPins.BY_KEY);
     private final OldPins pins = new OldPins(tables);
     private boolean isEmpty = true;
-    private long notesWithoutAsker;
+    private boolean hasNotes;
+private long notesWithoutAsker;
 
     OldRecords(boolean isRemote) {
         this.isRemote = isRemote;
     }
 
     /**
-     * Does it all for a mail file, and then erases the old records. It costs two lookups if there are none. On a full disk they stay,
+     * Does it all for a mail file, and then erases the old records. It costs two lookups if there are none. On a disk that would take no mail they stay,
      * and the sink gets the facts, since only reading the mail can make room.
      */
     static void upgradeFile(Records file, FactStore.Sink sink) throws StorageFailure {
@@ -71,20 +74,43 @@ final class OldRecords implements Converter.Conversion {
             file.forEachPage(Section.PARCELS, items -> {
                 for (Item item : items) old.meet(Parcel.of(item).toLetter(false));
             });
-            try {
-                old.writeTo(file::write, Long.MIN_VALUE);
-                for (Section section : Converter.OLD_SECTIONS)
-                    file.forEachPage(
-                            section,
-                            items -> file.erase(items.stream().map(Item::name).toList()));
-            } catch (StorageFailure e) {
-                if (e.kind() != StorageFailure.Kind.DISK_FULL) throw e;
-                old.writeTo(items -> giveFacts(items, sink), Long.MIN_VALUE);
-            }
-        }
-    }
+            if (old.writeIfThereIsRoom(file)) {
+    eraseOldRecords(file);
+} else {
+    old.writeTo(items -> {
+        giveFacts(items, sink);
+        takeBackKeys(items, file);
+    }, Long.MIN_VALUE);
+}
+}
+}
 
-    private static void giveFacts(List<Item> items, FactStore.Sink sink) throws StorageFailure {
+private boolean writeIfThereIsRoom(Records file) throws StorageFailure {
+var isWhole = new AtomicBoolean(true);
+writeTo(items -> isWhole.set(isWhole.get() && file.writeIfThereIsRoom(items)), Long.MIN_VALUE);
+return isWhole.get();
+}
+
+/** If the disk is too full for that, the next start does it. */
+private static void eraseOldRecords(Records file) throws StorageFailure {
+try {
+    for (Section section : Converter.OLD_SECTIONS) file.forEachPage(section, items -> file.erase(items.stream().map(Item::name).toList()));
+} catch (StorageFailure e) {
+    if (!e.isRefusal()) throw e;
+}
+}
+
+/** The old records have them too, and an earlier try may have written them into the room for acks. */
+private static void takeBackKeys(List<Item> facts, Records file) throws StorageFailure {
+try {
+    List<Name> keys = facts.stream().map(Item::name).filter(it -> it.section() == Section.DONE).toList();
+    if (!keys.isEmpty()) file.erase(keys);
+} catch (StorageFailure e) {
+    if (!e.isRefusal()) throw e;
+}
+}
+
+private static void giveFacts(List<Item> items, FactStore.Sink sink) throws StorageFailure {
         for (Item item : items) sink.take(FactFormat.of(item));
     }
 
@@ -113,7 +139,12 @@ final class OldRecords implements Converter.Conversion {
     }
 
     @Override
-    public void separateStreams(Records parcels) throws StorageFailure {
+public boolean tellsOfLetters() throws StorageFailure {
+return hasNotes || pins.hasUnacknowledged();
+}
+
+@Override
+public void separateStreams(Records parcels) throws StorageFailure {
         if (notesWithoutAsker > 1) SharedLabels.separate(parcels, isRemote);
     }
 
@@ -153,7 +184,8 @@ final class OldRecords implements Converter.Conversion {
 
     /** Its version is how many of its letter's {@code seq}s were acknowledged. */
     private void takeNote(Item note) throws StorageFailure {
-        byte[] body = note.body();
+        hasNotes = true;
+byte[] body = note.body();
         int length = 0;
         while (length < body.length && body[length] != END_OF_LABEL) length++;
         String label = new String(Arrays.copyOf(body, length), StandardCharsets.UTF_8);
