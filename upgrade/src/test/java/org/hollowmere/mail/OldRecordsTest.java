@@ -135,9 +135,9 @@ class OldRecordsTest {
         Storage file = OneCopyStorage.open(data.mailFile("box"), Mail.QUOTA, false);
         InvocationHandler handler = (_, method, arguments) -> {
             if (List.of("write", "writeIfThereIsRoom", "erase").contains(method.getName()) && fails.getAsBoolean()) {
-if (how == StorageFailure.Kind.DISK_FULL && method.getReturnType() == boolean.class) return false;
-throw new StorageFailure(how, "It has failed.", "Try again.");
-}
+                if (how == StorageFailure.Kind.DISK_FULL && method.getReturnType() == boolean.class) return false;
+                throw new StorageFailure(how, "It has failed.", "Try again.");
+            }
             try {
                 return method.invoke(file, arguments);
             } catch (InvocationTargetException e) {

@@ -2,6 +2,7 @@ package org.hollowmere.lab.machine;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
@@ -14,6 +15,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,6 +49,7 @@ public final class SimDisk {
     private final Map<Path, Long> syncedLengths = new HashMap<>();
     private final Set<Path> syncedNames = new HashSet<>();
     private long freeSpace = PLENTY;
+    private long capacity = Long.MAX_VALUE;
     private boolean isExclusive;
     private int writesUntilCrash = -1;
 
@@ -62,6 +65,11 @@ public final class SimDisk {
     /** With none at all, every write fails. */
     public void setFreeSpace(long bytes) {
         freeSpace = bytes;
+    }
+
+    /** Its own files take from these bytes, for whoever asks how many are free. */
+    public void setCapacity(long bytes) {
+        capacity = bytes;
     }
 
     /** For a program with one connection to each database. SQLite then need not look at the file before each query. */
@@ -158,7 +166,9 @@ public final class SimDisk {
 
         @Override
         public long freeSpace(Path any) {
-            return freeSpace;
+            return capacity == Long.MAX_VALUE
+                    ? freeSpace
+                    : Math.clamp(capacity - bytesIn(folder.toFile()), 0, freeSpace);
         }
 
         @Override
@@ -200,5 +210,12 @@ public final class SimDisk {
                 throw new UncheckedIOException(new IOException(e));
             }
         }
+    }
+
+    private static long bytesIn(File file) {
+        File[] inside = file.listFiles();
+        return inside == null
+                ? file.length()
+                : Arrays.stream(inside).mapToLong(SimDisk::bytesIn).sum();
     }
 }

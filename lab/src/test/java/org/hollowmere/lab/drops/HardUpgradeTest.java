@@ -1,36 +1,37 @@
 package org.hollowmere.lab.drops;
 
-import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.mail.hosts.Token;
-import org.junit.jupiter.api.Test;
-import org.hollowmere.mail.facts.StreamLabels;
-import org.hollowmere.mail.box.StoredMessage;
-import org.hollowmere.lab.machine.SimMachine;
-import org.hollowmere.lab.machine.SimDisk;
-import org.hollowmere.testing.Seeds;
-import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.mail.box.Storage.Section;
-import org.hollowmere.mail.hosts.Revocation;
-import org.hollowmere.mail.facts.Position;
-import org.hollowmere.store.platform.Platform;
-import org.hollowmere.mail.box.Storage.Name;
-import org.hollowmere.mail.box.MessageKey;
-import org.hollowmere.mail.box.MailStore;
-import org.hollowmere.upgrade.mail.MailConverter;
-import java.util.List;
-import org.hollowmere.mail.box.Storage.Item;
-import org.hollowmere.mail.hosts.HostedRecords;
-import org.hollowmere.mail.hosts.HostedMail;
-import org.hollowmere.mail.hosts.HostedDrop;
-import java.time.Duration;
-import org.hollowmere.node.Deadline;
-import org.hollowmere.core.wire.Bytes;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.hollowmere.core.crypto.Address;
-import org.hollowmere.mail.file.Scratch;
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.lab.machine.SimDisk;
+import org.hollowmere.lab.machine.SimMachine;
+import org.hollowmere.mail.box.MailStore;
+import org.hollowmere.mail.box.MessageKey;
+import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.box.Storage.Name;
+import org.hollowmere.mail.box.Storage.Section;
+import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.file.Scratch;
+import org.hollowmere.mail.hosts.HostedDrop;
+import org.hollowmere.mail.hosts.HostedMail;
+import org.hollowmere.mail.hosts.HostedRecords;
+import org.hollowmere.mail.hosts.Revocation;
+import org.hollowmere.mail.hosts.Token;
+import org.hollowmere.node.Deadline;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.testing.Seeds;
+import org.hollowmere.upgrade.mail.MailConverter;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 /** A mailbox that 4498513b has left at its hosts opens, however little room or time there is for its upgrade. */
 @Tag("slow")
@@ -79,13 +80,20 @@ class HardUpgradeTest {
             world.hosts.forEach(it -> it.machine.disk().setFreeSpace(9 << 20));
             world.sleep(10);
             assertThat(readAndAcknowledge()).isZero();
-            assertThat(hosts().records().list(Section.KEYS, Position.START).items().getFirst().body()).hasSizeGreaterThan(1);
+            assertThat(hosts().records()
+                            .list(Section.KEYS, Position.START)
+                            .items()
+                            .getFirst()
+                            .body())
+                    .hasSizeGreaterThan(1);
 
             world.hosts.forEach(it -> it.machine.disk().setFreeSpace(SimDisk.PLENTY));
             leaveKeyedParcels(1, 1, "old 8");
 
             assertThat(readAndAcknowledge()).isZero();
-            assertThat(hosts().records().list(Section.KEYS, Position.START).items()).as("the stop").hasSize(1);
+            assertThat(hosts().records().list(Section.KEYS, Position.START).items())
+                    .as("the stop")
+                    .hasSize(1);
         });
     }
 
@@ -140,7 +148,8 @@ class HardUpgradeTest {
             var body = new WireWriter();
             for (int i = first; i < Math.min(count, first + 4096); i++)
                 body.bytes(MessageKey.digest(SENDER, Bytes.ascii("old " + i))).i64(world.now());
-            records.write(List.of(new Item(new Name(Section.KEYS, new Position(world.now() / 1000, 1, 1 + first)), 0, body.toBytes())));
+            records.write(List.of(new Item(
+                    new Name(Section.KEYS, new Position(world.now() / 1000, 1, 1 + first)), 0, body.toBytes())));
         }
     }
 
@@ -154,7 +163,8 @@ class HardUpgradeTest {
             for (int i = 0; i < count; i++) {
                 var message = new StoredMessage(StreamLabels.of(++streams), 0, SENDER, new byte[bytes]);
                 var deadline = new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now);
-                var arrival = new MailStore.Arrival(message, Bytes.ascii(key.isEmpty() ? "new " + streams : key), deadline);
+                var arrival =
+                        new MailStore.Arrival(message, Bytes.ascii(key.isEmpty() ? "new " + streams : key), deadline);
                 assertThat(store.store(List.of(arrival), world.now(), _ -> {})).containsExactly(MailStore.Verdict.SAFE);
             }
         }
@@ -167,7 +177,14 @@ class HardUpgradeTest {
             int count = 0;
             for (List<MailStore.Shown> page = pass.read(world.now()); !page.isEmpty(); page = pass.read(world.now())) {
                 page.forEach(pass::onShown);
-                store.acknowledge(page.stream().map(it -> new MailStore.Ack(pass, it.message().stream(), it.message().seq())).toList(), world.now());
+                store.acknowledge(
+                        page.stream()
+                                .map(it -> new MailStore.Ack(
+                                        pass,
+                                        it.message().stream(),
+                                        it.message().seq()))
+                                .toList(),
+                        world.now());
                 store.sweep(true);
                 count += page.size();
             }

@@ -1,12 +1,14 @@
 package org.hollowmere.lab.drops;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -34,6 +36,7 @@ import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.host.StoreHost;
 import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Refusal;
@@ -70,6 +73,7 @@ final class World {
         boolean allowsListing = true;
 
         private @Nullable StoreHost running;
+        private @Nullable SimProcess process;
 
         Host(SeatKey key) {
             this.key = key;
@@ -88,6 +92,19 @@ final class World {
             if (running != null && machine.isRunning()) running.compareAgain();
         }
 
+        /** Its own process asks, since that measures the caller's disk. */
+        HostStatus status() {
+            var status = new CompletableFuture<HostStatus>();
+            spawn(
+                    Objects.requireNonNull(process),
+                    () -> status.complete(Objects.requireNonNull(running).status()));
+            try {
+                return Futures.await(status);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
         long records() {
             return Objects.requireNonNull(running).status().records();
         }
@@ -102,6 +119,7 @@ final class World {
             if (machine.isRunning()) return;
             running = null;
             SimProcess process = machine.launch();
+            this.process = process;
             spawn(process, () -> {
                 var policy = new MailPolicy(key.view().group(), 1L << 30);
                 var host = new StoreHost(machine.disk().folder(), key, policy, 1L << 30, migration);

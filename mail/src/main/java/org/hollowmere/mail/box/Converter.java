@@ -21,9 +21,9 @@ public interface Converter {
         boolean isEmpty();
 
         /** Whether a record tells of mail that was shown, or labelled, and may still be stored. */
-boolean tellsOfLetters() throws StorageFailure;
+        boolean tellsOfLetters() throws StorageFailure;
 
-/** Writes those parcels again whose streams could not be told apart. Only before any reader has gone by facts. */
+        /** Writes those parcels again whose streams could not be told apart. Only before any reader has gone by facts. */
         void separateStreams(Records parcels) throws StorageFailure;
 
         void meet(StoredLetter letter) throws StorageFailure;

@@ -15,17 +15,17 @@ public interface Records {
     void write(List<Item> items) throws StorageFailure;
 
     /** For what can wait: it takes no room that new mail could not. False if it has not written all. */
-default boolean writeIfThereIsRoom(List<Item> items) throws StorageFailure {
-try {
-    write(items);
-    return true;
-} catch (StorageFailure e) {
-    if (!e.isRefusal()) throw e;
-    return false;
-}
-}
+    default boolean writeIfThereIsRoom(List<Item> items) throws StorageFailure {
+        try {
+            write(items);
+            return true;
+        } catch (StorageFailure e) {
+            if (!e.isRefusal()) throw e;
+            return false;
+        }
+    }
 
-void erase(List<Name> names) throws StorageFailure;
+    void erase(List<Name> names) throws StorageFailure;
 
     default void forEachPage(Section section, Storage.PageReader reader) throws StorageFailure {
         for (Position after = Position.START; ; ) {

@@ -182,7 +182,7 @@ public final class OneCopyStorage implements Storage {
 
     @Override
     public synchronized boolean hasRoomForIndex() {
-        return index.hold(store.weight()) || index.hasRoomFor(store.weight());
+        return index.hold(store.roomToErase()) || index.hasRoomFor(store.roomToErase());
     }
 
     /** It takes two commits, so that a start knows a batch whose first ended too late. */
@@ -233,13 +233,13 @@ public final class OneCopyStorage implements Storage {
     }
 
     @Override
-public synchronized boolean writeIfThereIsRoom(List<Item> items) throws StorageFailure {
-long bytes = entriesOf(items).stream().mapToLong(Entry::size).sum();
-return explaining(file, () -> hasRoomFor(bytes)) && Storage.super.writeIfThereIsRoom(items);
-}
+    public synchronized boolean writeIfThereIsRoom(List<Item> items) throws StorageFailure {
+        long bytes = entriesOf(items).stream().mapToLong(Entry::size).sum();
+        return explaining(file, () -> hasRoomFor(bytes)) && Storage.super.writeIfThereIsRoom(items);
+    }
 
-@Override
-public synchronized void erase(List<Name> names) throws StorageFailure {
+    @Override
+    public synchronized void erase(List<Name> names) throws StorageFailure {
         try {
             explaining(file, () -> {
                 commit(stamp, reachesAfter(names), idsOf(names));
@@ -362,15 +362,16 @@ public synchronized void erase(List<Name> names) throws StorageFailure {
         if (store.bytesOf(LocalRecords.box(Section.PARCELS)) + bytes > quotaBytes) {
             throw new StorageFailure(Kind.OVER_QUOTA, "The mailbox has reached its quota.", "Read its mail.");
         }
-        if (!hasRoomFor(bytes) || !index.hold(store.weight() + indexBytes) || !hasRoomFor(bytes)) throw cannotUse(file, "its disk is full");
-}
+        if (!hasRoomFor(bytes) || !index.hold(store.roomToErase() + indexBytes) || !hasRoomFor(bytes))
+            throw cannotUse(file, "its disk is full");
+    }
 
-/** Half is left for the journal, and for pages that are not full. */
-private boolean hasRoomFor(long bytes) throws IOException {
-return 2 * bytes + KEPT_FREE_BYTES <= store.freeBytes();
-}
+    /** Half is left for the journal, and for pages that are not full. */
+    private boolean hasRoomFor(long bytes) throws IOException {
+        return 2 * bytes + KEPT_FREE_BYTES <= store.freeBytes();
+    }
 
-/** The witness is ahead of the file until a new stamp is written, so a crash erases no evidence of a restore. */
+    /** The witness is ahead of the file until a new stamp is written, so a crash erases no evidence of a restore. */
     private void commit(Stamp wanted, List<Entry> entries, List<RecordId> erased) throws IOException, Malformed {
         Stamp found = readStamp();
         if (!onDisk.contains(found)) throw new Database.Damaged("it was replaced by a copy while it was open");

@@ -164,12 +164,12 @@ public final class SpoolingStorage implements Storage {
     }
 
     @Override
-public boolean writeIfThereIsRoom(List<Item> items) throws StorageFailure {
-return awaitWhole().writeIfThereIsRoom(items);
-}
+    public boolean writeIfThereIsRoom(List<Item> items) throws StorageFailure {
+        return awaitWhole().writeIfThereIsRoom(items);
+    }
 
-@Override
-public void erase(List<Name> names) throws StorageFailure {
+    @Override
+    public void erase(List<Name> names) throws StorageFailure {
         awaitWhole().erase(names);
     }
 

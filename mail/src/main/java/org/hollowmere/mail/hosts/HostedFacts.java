@@ -1,12 +1,12 @@
 package org.hollowmere.mail.hosts;
 
-import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,7 +57,7 @@ final class HostedFacts {
     private final AtomicLong count = new AtomicLong();
     private final AtomicLong restoredAt = new AtomicLong();
     private final AtomicLong upgradeBegan = new AtomicLong();
-private final AtomicLong listedBallot = new AtomicLong();
+    private final AtomicLong listedBallot = new AtomicLong();
     private final Turns starting = new Turns();
     private final Turns taking = new Turns();
 
@@ -211,9 +211,10 @@ private final AtomicLong listedBallot = new AtomicLong();
     }
 
     private void upgrade(boolean isFirst, FactStore.Sink sink) throws StorageFailure {
-OptionalLong began = upgradeBegan.get() == 0 ? OptionalLong.empty() : OptionalLong.of(Marks.countdownTo(upgradeBegan.get()));
-        isUpgraded =
-                marks.contains(Marks.UPGRADED.position()) || upgrade.run(isFirst, began, () -> records.has(Marks.UPGRADED), sink);
+        OptionalLong began =
+                upgradeBegan.get() == 0 ? OptionalLong.empty() : OptionalLong.of(Marks.countdownTo(upgradeBegan.get()));
+        isUpgraded = marks.contains(Marks.UPGRADED.position())
+                || upgrade.run(isFirst, began, () -> records.has(Marks.UPGRADED), sink);
     }
 
     /** A move's facts were confirmed before its mark was written, so a listing that begins after the mark was met has them all. */
@@ -259,7 +260,7 @@ OptionalLong began = upgradeBegan.get() == 0 ? OptionalLong.empty() : OptionalLo
         if (item.name().section() == Section.MARKS) {
             if (item.name().equals(Marks.RESTORED)) restoredAt.accumulateAndGet(item.version(), Math::max);
             if (item.name().equals(Marks.UPGRADE_BEGAN)) upgradeBegan.accumulateAndGet(item.version(), Math::max);
-if (item.name().equals(MailFormat.BALLOT)) listedBallot.accumulateAndGet(item.version(), Math::max);
+            if (item.name().equals(MailFormat.BALLOT)) listedBallot.accumulateAndGet(item.version(), Math::max);
             for (Fact fact : hidden.getOrDefault(at, List.of())) sink.take(fact);
             hidden.remove(at);
             marks.add(at);

@@ -46,7 +46,7 @@ public final class HostedMail implements MailStorage {
     private final HostedRecords records;
     private final HostedDrop drop;
     private final HostedUpgrade upgrade;
-private final HostedFacts facts;
+    private final HostedFacts facts;
     private final HostedLetters letters;
     private final Runnable hangUp;
     private final Set<HostedFeed> feeds = new CopyOnWriteArraySet<>();
@@ -74,9 +74,7 @@ private final HostedFacts facts;
         records = new HostedRecords(hosts, new MailFormat.Sealer(keys, token));
         drop = new HostedDrop(hosts, network.address(), keys, token);
         upgrade = new HostedUpgrade(records, this::letters, converter);
-facts = new HostedFacts(
-                records,
-                () -> feeds.forEach(HostedFeed::onMoveEnded), upgrade);
+        facts = new HostedFacts(records, () -> feeds.forEach(HostedFeed::onMoveEnded), upgrade);
         letters = new HostedLetters(records, drop);
     }
 
@@ -255,8 +253,8 @@ facts = new HostedFacts(
     @Override
     public void close() {
         upgrade.close();
-feeds.forEach(HostedFeed::close);
-hosts.close();
+        feeds.forEach(HostedFeed::close);
+        hosts.close();
         hangUp.run();
     }
 

@@ -52,19 +52,19 @@ public final class HostedRecords implements Records {
     }
 
     @Override
-public boolean writeIfThereIsRoom(List<Item> items) throws StorageFailure {
-try {
-    for (List<Entry> some : batches(items.stream().map(sealer::seal).toList()))
-        hosts.confirm(hosts.writeAlone(some, MailFormat.canWait()).took(some));
-    return true;
-} catch (StorageFailure e) {
-    if (!e.isRefusal()) throw e;
-    return false;
-}
-}
+    public boolean writeIfThereIsRoom(List<Item> items) throws StorageFailure {
+        try {
+            for (List<Entry> some : batches(items.stream().map(sealer::seal).toList()))
+                hosts.confirm(hosts.writeAlone(some, MailFormat.canWait()).took(some));
+            return true;
+        } catch (StorageFailure e) {
+            if (!e.isRefusal()) throw e;
+            return false;
+        }
+    }
 
-@Override
-public void erase(List<Name> names) throws StorageFailure {
+    @Override
+    public void erase(List<Name> names) throws StorageFailure {
         put(names.stream().map(it -> sealer.unsealed(RecordType.TOMBSTONE, it)).toList());
     }
 
@@ -94,11 +94,11 @@ public void erase(List<Name> names) throws StorageFailure {
     }
 
     boolean hasParcels() throws StorageFailure {
-Slice first = hosts.peekAtAll(sealer.box(Section.PARCELS), HostCalls.NO_CREDENTIAL, Optional.empty());
-return !first.found().isEmpty() || first.next().isPresent();
-}
+        Slice first = hosts.peekAtAll(sealer.box(Section.PARCELS), HostCalls.NO_CREDENTIAL, Optional.empty());
+        return !first.found().isEmpty() || first.next().isPresent();
+    }
 
-/** Every parcel that began before this second is erased. */
+    /** Every parcel that began before this second is erased. */
     long floorOfParcels() throws StorageFailure {
         RecordId end = sealer.id(new Name(Section.PARCELS, MailFormat.BALLOT.position()));
         return hosts.peek(sealer.box(Section.PARCELS), HostCalls.NO_CREDENTIAL, Optional.of(end))

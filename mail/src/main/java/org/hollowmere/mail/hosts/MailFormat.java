@@ -187,7 +187,11 @@ public final class MailFormat implements Format {
 
     /** Of a record that has been verified. */
     public static Section sectionOf(Entry entry) {
-        return Section.values()[entry.bytes()[Crypto.SIGNATURE + 1 + CHAIN_BYTES + 1]];
+        return sectionOf(entry.bytes());
+    }
+
+    public static Section sectionOf(byte[] verified) {
+        return Section.values()[verified[Crypto.SIGNATURE + 1 + CHAIN_BYTES + 1]];
     }
 
     public static Position positionOf(RecordId id) {
@@ -281,8 +285,8 @@ public final class MailFormat implements Format {
         return Arrays.copyOfRange(chain, Grant.SIZE, Grant.SIZE + Crypto.KEY);
     }
 
-/** The credential of a write of facts that hosts are to admit only as they would new mail. */
-public static byte[] canWait() {
-return new byte[] {1};
-}
+    /** The credential of a write of facts that hosts are to admit only as they would new mail. */
+    public static byte[] canWait() {
+        return new byte[] {1};
+    }
 }

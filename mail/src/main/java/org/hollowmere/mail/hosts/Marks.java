@@ -17,8 +17,8 @@ public final class Marks {
     static final Name UPGRADED_AT_TWO = new Name(Section.MARKS, Position.START.withCount(3));
 
     /** Its version is {@link #countdownTo} the time at which the upgrade began, so the first try's stays. */
-static final Name UPGRADE_BEGAN = new Name(Section.MARKS, Position.START.withCount(4));
-/** Hosts refuse a move's mark after this, since floors, which stay two days behind, may then pass its letters. */
+    static final Name UPGRADE_BEGAN = new Name(Section.MARKS, Position.START.withCount(4));
+    /** Hosts refuse a move's mark after this, since floors, which stay two days behind, may then pass its letters. */
     public static final long MOVE_ENDS_WITHIN_MILLIS = Duration.ofDays(1).toMillis();
 
     private Marks() {}
@@ -28,8 +28,8 @@ static final Name UPGRADE_BEGAN = new Name(Section.MARKS, Position.START.withCou
         return new Name(Section.MARKS, record.withNumber(0));
     }
 
-/** It is its own inverse. */
-static long countdownTo(long time) {
-return (1L << 62) - time;
-}
+    /** It is its own inverse. */
+    static long countdownTo(long time) {
+        return (1L << 62) - time;
+    }
 }

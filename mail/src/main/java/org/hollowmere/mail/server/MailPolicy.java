@@ -1,11 +1,13 @@
 package org.hollowmere.mail.server;
 
-import java.util.Arrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.Storage.Section;
@@ -59,6 +61,11 @@ public final class MailPolicy implements Policy {
     private static final long FREE_FOR_ACKS_BYTES = 1 << 19;
     private static final long HELD_FOR_READING_BYTES = 2 << 20;
 
+    /** A short letter's pick, ack and key take more than its tombstone frees. Those of a long one with few messages do not. */
+    private static final int READING_BYTES_PER_LETTER = 1024;
+
+    private static final int READING_BYTES_PER_BYTE = 2;
+    private static final int SHORT_LETTER_BYTES = 16 << 10;
     private static final int DEADLINE_BYTES = Integer.BYTES + Long.BYTES;
 
     /** @param deadlines by {@link Platform#nanoTime}, for the low bits of each position's count */
@@ -80,6 +87,7 @@ public final class MailPolicy implements Policy {
     private final Map<Tag, Burden> leastBurdens = new HashMap<>();
 
     private volatile @Nullable RpcTransport network;
+    private volatile BooleanSupplier areOthersFull = () -> false;
     /** Asking the router for the time wakes its thread, so that is done once for all the records of a write. */
     private volatile @Nullable Write lastWrite;
 
@@ -112,9 +120,12 @@ public final class MailPolicy implements Policy {
                 return latest() - 1000 * at.began() > Marks.MOVE_ENDS_WITHIN_MILLIS
                         ? Admission.refusing(Reason.WRONG_DATE)
                         : upkeep;
-            if (!MailFormat.isMail(entry)) return Arrays.equals(credential, MailFormat.canWait()) ? holdings -> forWhatCanWait(entry, grant, holdings) : upkeep;
+            if (!MailFormat.isMail(entry))
+                return Arrays.equals(credential, MailFormat.canWait())
+                        ? holdings -> forWhatCanWait(entry, grant, holdings)
+                        : upkeep;
 
-            Admission asNewMail = holdings -> forNewMail(entry.size(), grant, holdings);
+            Admission asNewMail = unlessOthersAreFull(holdings -> forNewMail(entry.size(), grant, holdings));
             if (at.isMoved()) {
                 RecordId end = MailFormat.idBeside(entry, Marks.endOfMove(at));
                 return holdings -> (holdings.holding(end).isAbsent() ? asNewMail : upkeep).refusal(holdings);
@@ -153,6 +164,44 @@ public final class MailPolicy implements Policy {
     /** Without these, senders would be told that a drop is deleted, and not that it is full. */
     private static boolean opensDrop(Entry ofDrop) {
         return ofDrop.kind() == DropFormat.REGISTRATION || ofDrop.kind() == DropFormat.CARD;
+    }
+
+    @Override
+    public long roomToErase(int kind, byte[] record) {
+        boolean isLetter = kind == DropFormat.PAID
+                || kind == DropFormat.FREE
+                || (kind == RecordType.SEALED.ordinal()
+                        && record.length != Revocation.SIZE
+                        && MailFormat.sectionOf(record) == Section.PARCELS);
+        return isLetter
+                ? READING_BYTES_PER_LETTER + (long) READING_BYTES_PER_BYTE * Math.min(record.length, SHORT_LETTER_BYTES)
+                : 0;
+    }
+
+    /** That is once the longest mail does not fit. */
+    @Override
+    public boolean isFull(Holdings holdings) throws IOException {
+        return !fits(Math.min(Entry.MAX_BYTES, hostQuota / 16), holdings, hostQuota);
+    }
+
+    /** It is 100 only if the host is full, which is how the others learn that. */
+    @Override
+    public int percentFull(Holdings holdings, long quota) throws IOException {
+        if (isFull(holdings)) return 100;
+
+        long room = Math.min(hostQuota, holdings.bytes() + freeForMail(holdings));
+        return (int) Math.min(99, 100 * holdings.bytes() / room);
+    }
+
+    @Override
+    public void onStarted(BooleanSupplier areOthersFull) {
+        this.areOthersFull = areOthersFull;
+    }
+
+    /** A drop's letters are charged to the token of its registration. */
+    @Override
+    public Optional<Selection> copiedFirst() {
+        return Optional.of(Selection.of(List.of(DropFormat.REGISTRATION), List.of()));
     }
 
     /** A reader begins by listing a month of facts. */
@@ -204,9 +253,10 @@ public final class MailPolicy implements Policy {
         if (!DropFormat.isLetter(entry)) return drops.forOwnersRecord(entry);
         RpcTransport clock = network;
         try {
-            return clock == null
-                    ? Admission.refusing(Reason.CATCHING_UP)
-                    : drops.forLetter(entry, credential, clock.now());
+            if (clock == null) return Admission.refusing(Reason.CATCHING_UP);
+
+            Admission admission = drops.forLetter(entry, credential, clock.now());
+            return DropPolicy.isOwners(entry, credential) ? admission : unlessOthersAreFull(admission);
         } catch (IOException _) {
             return Admission.refusing(Reason.CATCHING_UP);
         } catch (Malformed _) {
@@ -224,16 +274,28 @@ public final class MailPolicy implements Policy {
     }
 
     private Optional<Refusal> forWhatCanWait(Entry entry, Grant grant, Holdings holdings) throws IOException {
-if (isRevoked(grant, holdings)) return refuse(Reason.NOT_ALLOWED);
-if (holdings.bytesOf(entry.account()) + entry.size() > upkeepWithPicks(grant) / 2) return refuse(Reason.QUOTA);
+        if (isRevoked(grant, holdings)) return refuse(Reason.NOT_ALLOWED);
+        if (holdings.bytesOf(entry.account()) + entry.size() > upkeepWithPicks(grant) / 2) return refuse(Reason.QUOTA);
 
-return fits(entry.size(), holdings, hostQuota) ? Optional.empty() : refuse(Reason.DISK_FULL);
-}
+        return fits(entry.size(), holdings, hostQuota) ? Optional.empty() : refuse(Reason.DISK_FULL);
+    }
 
-/** Another host can make up records for drops that no tenant has. Those keep out no mail while the disk has room. */
+    /** Another host can make up records for drops that no tenant has. Those keep out no mail while the disk has room. */
     static boolean fits(long bytes, Holdings holdings, long limit) throws IOException {
         return holdings.bytes() - holdings.bytesOf(DropFormat.NO_TENANT) + bytes <= limit
-                && bytes + KEPT_FREE_BYTES <= holdings.freeDisk();
+                && bytes <= freeForMail(holdings);
+    }
+
+    private static long freeForMail(Holdings holdings) throws IOException {
+        return holdings.freeDisk() - KEPT_FREE_BYTES - holdings.roomToErase();
+    }
+
+    /** Mail that only this host took would fail all the same, and the others could not catch up with it after a restart. */
+    private Admission unlessOthersAreFull(Admission admission) {
+        return holdings -> {
+            Optional<Refusal> refusal = admission.refusal(holdings);
+            return areOthersFull.getAsBoolean() && refusal.isEmpty() ? refuse(Reason.DISK_FULL) : refusal;
+        };
     }
 
     /** A reader also writes back mail that only one host has. */

@@ -38,6 +38,10 @@ final class Ballast {
         if (wantedPieces > 0) pieces = database.number("SELECT count(*) FROM label WHERE only >= ?", FIRST_ROW);
     }
 
+    boolean keepsJournal() {
+        return keepsJournal;
+    }
+
     /** What records can take on a disk with no free block. */
     long room(long freePageBytes) {
         return keepsJournal ? pieces * PIECE_BYTES + freePageBytes - PIECE_BYTES : Long.MIN_VALUE / 2;

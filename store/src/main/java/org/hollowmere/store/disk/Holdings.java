@@ -31,6 +31,9 @@ public interface Holdings {
 
     long bytes();
 
+    /** By {@link Policy#roomToErase}, for all records. */
+    long roomToErase();
+
     /** Without the policy's {@link Policy#diskReserve}. */
     long freeDisk() throws IOException;
 }

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Id;
@@ -30,18 +29,14 @@ public final class LocalStore implements Closeable {
 
     private final RecordTable table;
 
-    private final ToLongFunction<byte[]> scale;
-    private long weight;
-
-    private LocalStore(RecordTable table, ToLongFunction<byte[]> scale) {
+    private LocalStore(RecordTable table) {
         this.table = table;
-        this.scale = scale;
     }
 
     /**
      * Reads and checks the whole file, or makes one. One damaged index is mended.
      *
-     * @param scale gives a record's share of {@link #weight}, from its bytes
+     * @param scale gives a record's share of {@link #roomToErase}, from its bytes
      */
     public static LocalStore open(Path file, Format format, ToLongFunction<byte[]> scale) throws IOException {
         if (Files.exists(file) && Files.size(file) == 0) throw new Database.Damaged("it is empty");
@@ -59,11 +54,11 @@ public final class LocalStore implements Closeable {
 
     private static LocalStore load(Path file, Format format, ToLongFunction<byte[]> scale) throws IOException {
         var beside = new ChunkFiles(file.toAbsolutePath().resolveSibling(""));
-        var table = new RecordTable(RecordTable.openDatabase(file), format, beside, 0, 0);
+        var table = new RecordTable(
+                RecordTable.openDatabase(file), format, (_, record) -> scale.applyAsLong(record), beside, 0, 0);
         try {
-            var store = new LocalStore(table, scale);
-            table.load(row -> store.weight += scale.applyAsLong(row.bytes()));
-            return store;
+            table.load();
+            return new LocalStore(table);
         } catch (IOException e) {
             table.close();
             throw e;
@@ -78,15 +73,13 @@ public final class LocalStore implements Closeable {
 
     /** All or nothing. Each record takes the place of any with its id. What is erased is in no file when it returns. */
     public void commit(List<Entry> written, List<RecordId> erased) throws IOException {
-        var change = new AtomicLong();
         table.transaction(() -> {
-            for (RecordId id : erased) change.addAndGet(-erase(id));
-            for (Entry entry : written) {
-                change.addAndGet(scale.applyAsLong(entry.bytes()) - erase(entry.id()));
-                table.put(entry);
+            for (RecordId id : erased) {
+                Optional<Row> row = table.row(id);
+                if (row.isPresent()) table.erase(row.get());
             }
+            for (Entry entry : written) table.put(entry);
         });
-        weight += change.get();
         if (table.mayHoldDeletedRows()) throw new IOException("what was erased could not be overwritten");
     }
 
@@ -108,9 +101,9 @@ public final class LocalStore implements Closeable {
         return table.bytesOf(account);
     }
 
-    /** Of all its records together. */
-    public long weight() {
-        return weight;
+    /** What all its records need of the disk before they can be erased. */
+    public long roomToErase() {
+        return table.roomToErase();
     }
 
     /** On the disk, and in pages of the file that can be used again. */
@@ -122,14 +115,5 @@ public final class LocalStore implements Closeable {
     @Override
     public void close() throws IOException {
         table.close();
-    }
-
-    /** Returns the record's weight, or 0 if there is none. */
-    private long erase(RecordId id) throws IOException {
-        Row row = table.row(id).orElse(null);
-        if (row == null) return 0;
-
-        table.erase(row);
-        return scale.applyAsLong(row.bytes());
     }
 }

@@ -128,6 +128,28 @@ public interface Policy extends Format {
         return false;
     }
 
+    /** What a stored record needs of the disk before it can be erased. It adds up to {@link Holdings#roomToErase}. */
+    default long roomToErase(int kind, byte[] record) {
+        return 0;
+    }
+
+    /**
+     * It is told before any request.
+     *
+     * @param areOthersFull whether no other host can take a record, so that none can be confirmed
+     */
+    default void onStarted(BooleanSupplier areOthersFull) {}
+
+    /** What a host copies before the rest, since {@link #accountOf} goes by it. */
+    default Optional<Selection> copiedFirst() {
+        return Optional.empty();
+    }
+
+    /** Whether it refuses new mail for lack of room. */
+    default boolean isFull(Holdings holdings) throws IOException {
+        return false;
+    }
+
     default int percentFull(Holdings holdings, long quota) throws IOException {
         long room = Math.min(quota, holdings.bytes() + holdings.freeDisk());
         return holdings.bytes() >= room ? 100 : (int) (100 * holdings.bytes() / room);

@@ -116,6 +116,9 @@ final class Answers {
             case Request.ListLog(byte[] _, Selection selection, Place after)
             when selection.kinds().isEmpty() ->
                 isPeer ? reads.list(Selection.EVERYTHING, after, Response.MAX_LINES, 0) : notAllowed;
+            case Request.ListLog(byte[] _, Selection selection, Place after)
+            when isPeer && policy.copiedFirst().equals(Optional.of(selection)) ->
+                reads.list(selection, after, Response.MAX_LINES, 0);
             case Request.ListLog(byte[] credential, Selection selection, Place after) -> {
                 Selection allowed = policy.mayList(caller, selection, credential, host.isVouchedFor())
                         .filter(it -> !it.kinds().isEmpty())

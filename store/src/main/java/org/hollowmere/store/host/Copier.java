@@ -302,6 +302,7 @@ final class Copier implements AutoCloseable {
     private void compare() throws IOException {
         hasDeclinedExpired = hasStoredOverdue = false;
         tracedUpTo = host.seat.serves() ? host.shelf.endOfLog() : 0;
+        boolean hasCopiedFirst = false;
         Place began = null;
         Optional<View> beganIn = Optional.empty();
         for (Range.Key at = Range.Key.FIRST; Range.Key.LAST.isAfter(at); ) {
@@ -316,13 +317,34 @@ final class Copier implements AutoCloseable {
                 beganIn = peer.servesIn();
             }
             for (int i = 0; i < ranges.size(); i++) {
-                if (differences.each().get(i)) copyRange(ranges.get(i));
+                if (!differences.each().get(i)) continue;
+
+                if (!hasCopiedFirst) copyFirst();
+                hasCopiedFirst = true;
+                copyRange(ranges.get(i));
             }
         }
         requireRoom();
         copied = skimmed = requireNonNull(began);
         servedIn = beganIn;
         comparedAt = Platform.current().nanoTime();
+    }
+
+    /** A peer that declines to list them gives them with the rest. */
+    private void copyFirst() throws IOException {
+        Selection first = host.policy.copiedFirst().orElse(null);
+        for (Place at = Place.START; first != null; ) {
+            Response.Listing page;
+            try {
+                page = peer.ask(new Request.ListLog(new byte[0], first, at), Response.Listing.class);
+            } catch (HostChannel.Declined _) {
+                return;
+            }
+            var _ = fetch(new ArrayDeque<>(reads.lacking(page.lines())), () -> false);
+            if (!page.more()) return;
+
+            at = page.next();
+        }
     }
 
     /** Two donors' copiers begin a page at opposite ends. So each fetches about half, and neither waits for the other. */

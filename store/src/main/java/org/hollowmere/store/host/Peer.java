@@ -78,6 +78,11 @@ final class Peer implements AutoCloseable {
                 .equals(earlier.view().runOf(address));
     }
 
+    boolean hasSaidFullSince(long nanoTime) {
+        return heardAt - nanoTime > 0
+                && standing().filter(it -> it.percentFull() == 100).isPresent();
+    }
+
     boolean isSilent() {
         return Futures.hasPassed(host.network().timeouts().response(), heardAt);
     }

@@ -29,7 +29,8 @@ public record HostStatus(
     public static final int NEARLY_FULL_PERCENT = 75;
 
     private static final int MAX_ACCOUNTS = 4096;
-    private static final Set<Warning> STOP_THE_WORK = Set.of(Warning.ALONE, Warning.FAILING, Warning.TWIN);
+    private static final Set<Warning> STOP_THE_WORK =
+            Set.of(Warning.ALONE, Warning.FAILING, Warning.TWIN, Warning.FULL, Warning.STALLED);
 
     public enum Warning {
         CHECKING("It is checking its disk, and will then catch up with the other hosts."),
@@ -53,7 +54,10 @@ public record HostStatus(
                 "This machine's date differs from the network's. Nothing expires until both say so. Set the clock."),
         NOT_COPIED(
                 "It has been replaced, and the other hosts may not copy from it. Keep its disk until you know that they lack no mail."),
-        ALONE("No other host serves, so the group is closed and refuses all mail. Start or replace the other hosts.");
+        ALONE(
+                "No other host serves, so the group is closed and refuses all mail. Start or replace the other hosts. If they do serve, this machine is cut off: check its network."),
+        FULL("It is full, and refuses mail. Free some disk space, raise its quota, or have its mail read."),
+        STALLED("Its disk has not answered for ten seconds, so it confirms nothing. Check the disk.");
 
         private final String text;
 

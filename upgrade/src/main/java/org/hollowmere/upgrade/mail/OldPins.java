@@ -1,10 +1,10 @@
 package org.hollowmere.upgrade.mail;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -116,12 +116,12 @@ final class OldPins {
     }
 
     boolean hasUnacknowledged() throws StorageFailure {
-var found = new AtomicBoolean();
-tables.forEach("SELECT 1 FROM copies it WHERE NOT " + IS_DONE + " LIMIT 1", _ -> true, found::set);
-return found.get();
-}
+        var found = new AtomicBoolean();
+        tables.forEach("SELECT 1 FROM copies it WHERE NOT " + IS_DONE + " LIMIT 1", _ -> true, found::set);
+        return found.get();
+    }
 
-/** Of the readers' labels under which copies were shown whose letters are gone. A router's label is its own stream's name. */
+    /** Of the readers' labels under which copies were shown whose letters are gone. A router's label is its own stream's name. */
     void addUses() throws StorageFailure {
         tables.update("INSERT INTO uses SELECT label_hash, stream_hash, at FROM copies it"
                 + " WHERE stream IS NULL AND label_hash != stream_hash AND NOT is_detached AND NOT " + IS_DONE

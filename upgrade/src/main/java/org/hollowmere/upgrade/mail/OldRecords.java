@@ -1,11 +1,10 @@
 package org.hollowmere.upgrade.mail;
 
-import org.hollowmere.mail.box.Storage.Name;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -14,6 +13,7 @@ import org.hollowmere.mail.box.FactFormat;
 import org.hollowmere.mail.box.Parcel;
 import org.hollowmere.mail.box.Records;
 import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.PageReader;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.facts.Asker;
@@ -56,7 +56,7 @@ final class OldRecords implements Converter.Conversion {
     private final OldPins pins = new OldPins(tables);
     private boolean isEmpty = true;
     private boolean hasNotes;
-private long notesWithoutAsker;
+    private long notesWithoutAsker;
 
     OldRecords(boolean isRemote) {
         this.isRemote = isRemote;
@@ -75,42 +75,50 @@ private long notesWithoutAsker;
                 for (Item item : items) old.meet(Parcel.of(item).toLetter(false));
             });
             if (old.writeIfThereIsRoom(file)) {
-    eraseOldRecords(file);
-} else {
-    old.writeTo(items -> {
-        giveFacts(items, sink);
-        takeBackKeys(items, file);
-    }, Long.MIN_VALUE);
-}
-}
-}
+                eraseOldRecords(file);
+            } else {
+                old.writeTo(
+                        items -> {
+                            giveFacts(items, sink);
+                            takeBackKeys(items, file);
+                        },
+                        Long.MIN_VALUE);
+            }
+        }
+    }
 
-private boolean writeIfThereIsRoom(Records file) throws StorageFailure {
-var isWhole = new AtomicBoolean(true);
-writeTo(items -> isWhole.set(isWhole.get() && file.writeIfThereIsRoom(items)), Long.MIN_VALUE);
-return isWhole.get();
-}
+    private boolean writeIfThereIsRoom(Records file) throws StorageFailure {
+        var isWhole = new AtomicBoolean(true);
+        writeTo(items -> isWhole.set(isWhole.get() && file.writeIfThereIsRoom(items)), Long.MIN_VALUE);
+        return isWhole.get();
+    }
 
-/** If the disk is too full for that, the next start does it. */
-private static void eraseOldRecords(Records file) throws StorageFailure {
-try {
-    for (Section section : Converter.OLD_SECTIONS) file.forEachPage(section, items -> file.erase(items.stream().map(Item::name).toList()));
-} catch (StorageFailure e) {
-    if (!e.isRefusal()) throw e;
-}
-}
+    /** If the disk is too full for that, the next start does it. */
+    private static void eraseOldRecords(Records file) throws StorageFailure {
+        try {
+            for (Section section : Converter.OLD_SECTIONS)
+                file.forEachPage(
+                        section,
+                        items -> file.erase(items.stream().map(Item::name).toList()));
+        } catch (StorageFailure e) {
+            if (!e.isRefusal()) throw e;
+        }
+    }
 
-/** The old records have them too, and an earlier try may have written them into the room for acks. */
-private static void takeBackKeys(List<Item> facts, Records file) throws StorageFailure {
-try {
-    List<Name> keys = facts.stream().map(Item::name).filter(it -> it.section() == Section.DONE).toList();
-    if (!keys.isEmpty()) file.erase(keys);
-} catch (StorageFailure e) {
-    if (!e.isRefusal()) throw e;
-}
-}
+    /** The old records have them too, and an earlier try may have written them into the room for acks. */
+    private static void takeBackKeys(List<Item> facts, Records file) throws StorageFailure {
+        try {
+            List<Name> keys = facts.stream()
+                    .map(Item::name)
+                    .filter(it -> it.section() == Section.DONE)
+                    .toList();
+            if (!keys.isEmpty()) file.erase(keys);
+        } catch (StorageFailure e) {
+            if (!e.isRefusal()) throw e;
+        }
+    }
 
-private static void giveFacts(List<Item> items, FactStore.Sink sink) throws StorageFailure {
+    private static void giveFacts(List<Item> items, FactStore.Sink sink) throws StorageFailure {
         for (Item item : items) sink.take(FactFormat.of(item));
     }
 
@@ -139,12 +147,12 @@ private static void giveFacts(List<Item> items, FactStore.Sink sink) throws Stor
     }
 
     @Override
-public boolean tellsOfLetters() throws StorageFailure {
-return hasNotes || pins.hasUnacknowledged();
-}
+    public boolean tellsOfLetters() throws StorageFailure {
+        return hasNotes || pins.hasUnacknowledged();
+    }
 
-@Override
-public void separateStreams(Records parcels) throws StorageFailure {
+    @Override
+    public void separateStreams(Records parcels) throws StorageFailure {
         if (notesWithoutAsker > 1) SharedLabels.separate(parcels, isRemote);
     }
 
@@ -185,7 +193,7 @@ public void separateStreams(Records parcels) throws StorageFailure {
     /** Its version is how many of its letter's {@code seq}s were acknowledged. */
     private void takeNote(Item note) throws StorageFailure {
         hasNotes = true;
-byte[] body = note.body();
+        byte[] body = note.body();
         int length = 0;
         while (length < body.length && body[length] != END_OF_LABEL) length++;
         String label = new String(Arrays.copyOf(body, length), StandardCharsets.UTF_8);

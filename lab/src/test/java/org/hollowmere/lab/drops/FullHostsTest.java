@@ -1,0 +1,165 @@
+package org.hollowmere.lab.drops;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.mail.box.MailStore;
+import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.drop.DropAddress;
+import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.mail.file.Scratch;
+import org.hollowmere.mail.hosts.HostedMail;
+import org.hollowmere.mail.hosts.Token;
+import org.hollowmere.node.Deadline;
+import org.hollowmere.store.protocol.HostStatus;
+import org.hollowmere.testing.Seeds;
+import org.hollowmere.upgrade.mail.MailConverter;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Hosts whose disks are filled by mail alone. */
+@Tag("slow")
+@SuppressWarnings("NullAway.Init") // Each story begins by setting them.
+class FullHostsTest {
+    private static final Address SENDER = new Address(new byte[Address.SIZE]);
+    private static final long MIB = 1 << 20;
+
+    private World world;
+    private Seed keys;
+    private Token token;
+    private MailStore store;
+    private int streams;
+
+    @Test
+    void shortKeyedMailLeavesRoomForItsReading() throws Exception {
+        tell(List.of(30L, 30L, 30L), () -> {
+            int stored = fill(100, 20);
+
+            assertThat(stored).isGreaterThan(3000);
+            assertThat(readAndAcknowledge()).isEqualTo(stored);
+        });
+    }
+
+    @Test
+    void theFreePagesOfMailThatWasReadTakeNewMail() throws Exception {
+        tell(List.of(40L, 40L, 40L), () -> {
+            int stored = fill(1, 500_000);
+            world.hosts.forEach(it -> it.machine.disk().setCapacity(30 * MIB));
+            assertThat(readAndAcknowledge()).isEqualTo(stored);
+            world.sleep(10);
+
+            assertThat(store(1, 500_000)).isOne();
+        });
+    }
+
+    @Test
+    void aFullHostSaysThatItIsInTrouble() throws Exception {
+        tell(List.of(30L, 30L, 30L), () -> {
+            assertThat(world.hosts).noneMatch(it -> it.status().isInTrouble());
+            fill(1, 500_000);
+            world.sleep(10);
+            assertThat(world.hosts).map(World.Host::status).allMatch(HostStatus::isInTrouble);
+
+            readAndAcknowledge();
+            world.sleep(10);
+
+            assertThat(world.hosts).noneMatch(it -> it.status().isInTrouble());
+        });
+    }
+
+    @Test
+    void mailThatTwoHaveRefusedDoesNotKeepThemFromOpeningAgain() throws Exception {
+        tell(List.of(26L, 30L, 80L), () -> {
+            int stored = fill(1, 500_000);
+            for (int more = 0; more < 20; more++) {
+                assertThat(store(1, 500_000)).isZero();
+                world.sleep(1);
+            }
+
+            world.hosts.forEach(it -> it.machine.kill());
+            world.hosts.forEach(World.Host::start);
+            world.await(
+                    "two hosts",
+                    () -> world.hosts.stream().filter(World.Host::serves).count() > 1);
+
+            assertThat(readAndAcknowledge()).isGreaterThanOrEqualTo(stored);
+        });
+    }
+
+    @Test
+    void aNewHostChargesADropsLettersToItsToken() throws Exception {
+        tell(List.of(1000L, 1000L, 1000L), () -> {
+            DropAddress drop = new Owner(world, token).goAway();
+            var sender = new Sender(world);
+            for (int i = 0; i < 40; i++) sender.sendAndWait("s", drop);
+            world.sleep(30);
+
+            world.replace(0);
+            world.awaitAllServing();
+            world.sleep(30);
+
+            assertThat(world.hosts.get(0).status().accounts())
+                    .isEqualTo(world.hosts.get(1).status().accounts());
+        });
+    }
+
+    private int fill(int batch, int bytes) {
+        int stored = 0;
+        for (int more = batch; more == batch; stored += more) more = store(batch, bytes);
+        return stored;
+    }
+
+    /** Each has a key, and a stream of its own. Returns how many were stored. */
+    private int store(int count, int bytes) {
+        var deadline = new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now);
+        List<MailStore.Arrival> batch = IntStream.range(0, count)
+                .mapToObj(_ -> new MailStore.Arrival(
+                        new StoredMessage(StreamLabels.of(++streams), 0, SENDER, new byte[bytes]),
+                        Bytes.of(streams),
+                        deadline))
+                .toList();
+        return Collections.frequency(store.store(batch, world.now(), _ -> {}), MailStore.Verdict.SAFE);
+    }
+
+    private int readAndAcknowledge() throws Exception {
+        store.close();
+        open();
+        MailStore.Pass pass = store.newPass(1);
+        int count = 0;
+        for (List<MailStore.Shown> page = pass.read(world.now()); !page.isEmpty(); page = pass.read(world.now())) {
+            page.forEach(pass::onShown);
+            store.acknowledge(
+                    page.stream()
+                            .map(it -> new MailStore.Ack(pass, it.message().stream(), 0))
+                            .toList(),
+                    world.now());
+            store.sweep(true);
+            count += page.size();
+        }
+        return count;
+    }
+
+    private void open() {
+        var hosts = new HostedMail(
+                world.join(world.newMachine().launch()), () -> {}, keys, token, new MailConverter(), _ -> {});
+        store = new MailStore(hosts, Scratch::new);
+    }
+
+    private void tell(List<Long> disksInMib, World.Work story) throws Exception {
+        World.run(Seeds.of(1), made -> {
+            world = made;
+            keys = Seed.generate(world.random);
+            token = world.token(1 << 30);
+            for (int seat = 0; seat < 3; seat++)
+                world.hosts.get(seat).machine.disk().setCapacity(disksInMib.get(seat) * MIB);
+            open();
+            store.warmUp();
+            story.run();
+        });
+    }
+}
