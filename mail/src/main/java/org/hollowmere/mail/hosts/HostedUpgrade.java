@@ -55,6 +55,13 @@ final class HostedUpgrade {
         @Nullable
         LetterFeed unmet;
 
+        void meetLetters() throws StorageFailure {
+            if (unmet == null) return;
+
+            for (List<StoredLetter> page = unmet.next(); !page.isEmpty(); page = unmet.next())
+                for (StoredLetter letter : page) old.meet(letter);
+        }
+
         @Override
         public void close() {
             if (unmet != null) unmet.close();
@@ -90,8 +97,7 @@ final class HostedUpgrade {
         Attempt resumed = attempt;
         Attempt it = resumed != null ? resumed : begin(isFirst, began);
         attempt = it;
-        for (List<StoredLetter> page; it.unmet != null && !(page = it.unmet.next()).isEmpty(); )
-            for (StoredLetter letter : page) it.old.meet(letter);
+        it.meetLetters();
         attempt = null;
         if (isClosed) throw StorageFailure.offline(); // A closed feed ends early.
 

@@ -333,7 +333,9 @@ final class Copier implements AutoCloseable {
     /** A peer that declines to list them gives them with the rest. */
     private void copyFirst() throws IOException {
         Selection first = host.policy.copiedFirst().orElse(null);
-        for (Place at = Place.START; first != null; ) {
+        if (first == null) return;
+
+        for (Place at = Place.START; ; ) {
             Response.Listing page;
             try {
                 page = peer.ask(new Request.ListLog(new byte[0], first, at), Response.Listing.class);
