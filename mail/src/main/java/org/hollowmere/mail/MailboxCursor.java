@@ -18,6 +18,7 @@ import org.hollowmere.mail.facts.MessageName;
 import org.hollowmere.mail.facts.Origin;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
+import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
@@ -34,7 +35,7 @@ public final class MailboxCursor {
 
     private static final long LONGEST_ASK_AGAIN_MILLIS = 16_000;
 
-    private static final int REMEMBERED_STREAMS = 4096;
+    private final int rememberedStreams = Platform.current().bound("streams of a cursor", 4096, 2);
 
     private record Fetched(List<Shown> messages, boolean needsSweep) {}
 
@@ -216,8 +217,8 @@ public final class MailboxCursor {
         return ack != null && name.seq() <= ack.seq() && sentAt <= ack.sentBy();
     }
 
-    private static <K, V> void remember(SequencedMap<K, V> marks, K stream, V mark) {
+    private <K, V> void remember(SequencedMap<K, V> marks, K stream, V mark) {
         marks.putLast(stream, mark);
-        if (marks.size() > REMEMBERED_STREAMS) marks.pollFirstEntry();
+        if (marks.size() > rememberedStreams) marks.pollFirstEntry();
     }
 }

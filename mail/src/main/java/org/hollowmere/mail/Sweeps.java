@@ -13,7 +13,6 @@ final class Sweeps {
     /** A start has other work first. */
     private static final long FIRST_UPKEEP_MILLIS = 120_000;
 
-    private static final long UPKEEP_MILLIS = MailStore.FLOOR_EVERY_MILLIS + 60_000;
     /** A device that sleeps pays for each request. */
     private static final long SLEEPERS_UPKEEP_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -36,7 +35,11 @@ final class Sweeps {
 
     /** Once the storage has answered. */
     void begin() {
-        if (!jobs.isStopped()) upkeep.after(loop.sleep().isEnabled() ? SLEEPERS_UPKEEP_MILLIS : FIRST_UPKEEP_MILLIS);
+        if (!jobs.isStopped())
+            upkeep.after(
+                    loop.sleep().isEnabled()
+                            ? SLEEPERS_UPKEEP_MILLIS
+                            : Math.min(FIRST_UPKEEP_MILLIS, MailStore.floorPeriodMillis()));
     }
 
     void request() {
@@ -65,7 +68,7 @@ final class Sweeps {
     }
 
     private void onUpkeepDue() {
-        upkeep.after(loop.sleep().isEnabled() ? SLEEPERS_UPKEEP_MILLIS : UPKEEP_MILLIS);
+        upkeep.after(loop.sleep().isEnabled() ? SLEEPERS_UPKEEP_MILLIS : MailStore.floorPeriodMillis() * 61L / 60);
         isFloorDue = true;
         request();
     }

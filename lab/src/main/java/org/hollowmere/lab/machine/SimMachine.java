@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class SimMachine {
     private final SplittableRandom random;
     private final SimDisk disk;
     private @Nullable SimProcess process;
+    private OptionalLong seedOfBounds = OptionalLong.empty();
     private boolean sureOfNetworkTime = true;
     private Duration wallClockError = Duration.ZERO;
     private Duration networkTimeError = Duration.ZERO;
@@ -83,5 +85,17 @@ public final class SimMachine {
     long networkTime() throws IOException {
         if (!sureOfNetworkTime) throw new IOException("the router does not know the time yet");
         return trueTime(scheduler) + networkTimeError.toMillis();
+    }
+
+    /** From now on three in four of its programs' {@link org.hollowmere.store.platform.Platform#bound bounds} are tiny, by that seed. */
+    public void drawBounds(long seed) {
+        seedOfBounds = OptionalLong.of(seed);
+    }
+
+    public int bound(String name, int usual, int least) {
+        if (seedOfBounds.isEmpty()) return usual;
+
+        var draws = new SplittableRandom(seedOfBounds.getAsLong() + name.hashCode());
+        return draws.nextInt(4) == 0 ? usual : draws.nextInt(least, 4 * least + 1);
     }
 }

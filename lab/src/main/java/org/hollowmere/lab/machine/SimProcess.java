@@ -145,6 +145,11 @@ public final class SimProcess implements Platform {
         return machine.disk().usedBy(this);
     }
 
+    @Override
+    public int bound(String name, int usual, int least) {
+        return machine.bound(name, usual, least);
+    }
+
     SimMachine machine() {
         return machine;
     }

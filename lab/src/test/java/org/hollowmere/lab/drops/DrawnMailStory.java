@@ -14,12 +14,17 @@ import org.hollowmere.lab.drops.MailModel.Mail;
 import org.hollowmere.lab.machine.SimDisk;
 import org.hollowmere.lab.machine.SimMachine;
 import org.hollowmere.mail.Placement;
+import org.hollowmere.mail.box.FactFormat;
+import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.hosts.HostedMail;
+import org.hollowmere.mail.hosts.HostedRecords;
 import org.hollowmere.mail.hosts.Revocation;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.store.wire.Suite;
+import org.hollowmere.upgrade.mail.MailConverter;
 
 /**
  * One mailbox at up to three routers. It may begin with one copy, and move. It has mail by address and by drop, resends, little
@@ -102,6 +107,14 @@ final class DrawnMailStory {
         }
     }
 
+    /** With tiny caches, pages and periods at its routers. It ends with a time without faults, after which all room must be free. */
+    static DrawnMailStory withSmallBounds(World world) throws Exception {
+        world.hasSmallBounds = true;
+        var story = new DrawnMailStory(world);
+        story.model.excuse(MailModel.Excuse.FORGETS_LABELS);
+        return story;
+    }
+
     /** With a lying host in a third of the stories, and wrong clocks in half. */
     DrawnMailStory hostile() {
         mischief = Mischief.any(world, model);
@@ -162,6 +175,7 @@ final class DrawnMailStory {
         heal();
         world.awaitAllServing();
         sender.awaitOutcomes();
+        if (world.hasSmallBounds) checkReadersThatStay();
         for (MailRouter router : routers) {
             world.await("a router's work", router::isIdle);
             router.leave();
@@ -169,7 +183,9 @@ final class DrawnMailStory {
         world.sleep(70);
         if (routers.getFirst().hasFile() || isRevoked) token = world.token("another", 1 << 30);
         MailRouter last = routers.getFirst().hasFile() ? routers.getFirst() : pick(routers);
-        empty(last.hasFile() || oneIn(2) ? last : new MailRouter(world, model, keys));
+        MailRouter reader = last.hasFile() || oneIn(2) ? last : new MailRouter(world, model, keys);
+        empty(reader);
+        if (world.hasSmallBounds) checkAllRoomIsFreed(reader);
         return model.connections.stream().mapToInt(it -> it.shown.size()).sum();
     }
 
@@ -346,6 +362,41 @@ final class DrawnMailStory {
         Sender.Sent last = sendByDrop("last", new Mail("", world.now()));
         sender.awaitOutcomes();
         model.check(last.outcome.equals("stored"), "the drop is shut", last.outcome);
+    }
+
+    /** Whatever takes room can be read without a new connection, also if it has failed. */
+    private void checkReadersThatStay() throws Exception {
+        if (routers.getFirst().hasFile() || isRevoked) return;
+
+        List<MailRouter> staying =
+                routers.stream().filter(it -> it.hasReader() && it.isIdle()).toList();
+        staying.forEach(it -> it.grant(Integer.MAX_VALUE));
+        world.sleep(staying.isEmpty() ? 0 : 400);
+        for (MailRouter router : staying) {
+            if (!router.hasReader()) continue;
+
+            MailModel.Connection stayed = router.readOn();
+            for (MailModel.Showing it : router.readAll(token).shown)
+                model.check(
+                        stayed.shown.stream().anyMatch(before -> before.copy().mail == it.copy().mail),
+                        "hidden from the reader that stayed",
+                        it.copy().text);
+        }
+    }
+
+    /** With no more mail and no more acks. */
+    private void checkAllRoomIsFreed(MailRouter router) throws Exception {
+        router.readOn().shown.forEach(router::ack);
+        world.sleep(30);
+        for (int month = 0; month < 3; month++) {
+            world.scheduler.skip(Duration.ofDays(40));
+            world.sleep(200);
+        }
+        HostedRecords records =
+                new HostedMail(world.client().network(), () -> {}, keys, token, new MailConverter(), _ -> {}).records();
+        for (Section section : Stream.concat(Stream.of(Section.PARCELS), FactFormat.SECTIONS.stream())
+                .toList())
+            model.check(records.list(section, Position.START).items().isEmpty(), "room is not freed", section.name());
     }
 
     private boolean oneIn(int times) {

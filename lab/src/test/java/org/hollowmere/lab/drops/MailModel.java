@@ -40,6 +40,8 @@ final class MailModel {
         LIAR,
         /** A failed letter may then be shown from one host, and be gone later. */
         FULL_DISK,
+        /** A connection remembers few labels, so it uses them again, and is shown some streams under their ids. */
+        FORGETS_LABELS,
         /** An earlier release gave an answer that another router had stored a label of its own, for that connection only. */
         UPGRADE
     }
@@ -134,20 +136,43 @@ final class MailModel {
             var showing = new Showing(this, label, id, seq, copy, gap, ++clock);
             check(!copy.isRefused, "shown though not delivered", text);
             checkOrder(showing);
-            for (Question it : questions) {
-                boolean hasLabel = it.asker.equals(this) && it.label.equals(label);
-                check(!hasLabel || it.answers.contains(copy), "under another's label", text);
-                check(
-                        hasLabel || !it.asker.equals(this) || !it.answers.contains(copy) || !mail.key.isEmpty(),
-                        "not under its label",
-                        text);
-            }
+            checkLabel(showing);
             if (!mayBeForgotten(mail)) {
                 check(mail.showings.stream().noneMatch(it -> it.connection.equals(this)), "shown twice", text);
                 if (!excuses.contains(Excuse.LIAR)) checkSteady(showing, again);
             }
             mail.showings.add(showing);
             shown.add(showing);
+        }
+
+        /** A label names one stream on a connection. That is the one which it has opened, if it has used the label once. */
+        private void checkLabel(Showing next) {
+            Copy copy = next.copy;
+            for (Showing before : shown)
+                check(
+                        !before.stream.equals(next.stream) || before.id.equals(next.id),
+                        "two streams under one label",
+                        copy.text);
+            List<Question> own =
+                    questions.stream().filter(it -> it.asker.equals(this)).toList();
+            List<Question> withLabel =
+                    own.stream().filter(it -> it.label.equals(next.stream)).toList();
+            boolean hadLabel = excuses.contains(Excuse.FORGETS_LABELS)
+                    && shown.stream().anyMatch(it -> it.stream.equals(next.stream));
+            check(
+                    withLabel.isEmpty() || hadLabel || withLabel.stream().anyMatch(it -> it.answers.contains(copy)),
+                    "under another's label",
+                    copy.text);
+            for (Question it : own) {
+                boolean isTaken = excuses.contains(Excuse.FORGETS_LABELS) && usesOf(it.label) > 1;
+                check(
+                        it.label.equals(next.stream)
+                                || isTaken
+                                || !it.answers.contains(copy)
+                                || !copy.mail.key.isEmpty(),
+                        "not under its label",
+                        copy.text);
+            }
         }
 
         private void checkOrder(Showing next) {
@@ -187,6 +212,8 @@ final class MailModel {
             for (Showing first : mail.showings) {
                 boolean isSame = first.stream.equals(next.stream)
                         || isLabelInDoubt(copy)
+                        || (excuses.contains(Excuse.FORGETS_LABELS)
+                                && (first.stream.equals(first.id) || next.stream.equals(next.id)))
                         || (first.at <= upgradedAt && first.isUnderRoutersLabel() && !next.isUnderRoutersLabel());
                 check(first.copy == copy && first.seq == next.seq && isSame, "renamed", copy.text);
                 check(first.id.equals(next.id) || first.id.equals(NO_ID), "under another id", copy.text);

@@ -7,11 +7,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
@@ -47,7 +47,7 @@ final class MailRouter {
         final Mailbox mailbox;
         final MailModel.Connection connection = model.connect(machine.name());
         final Map<Stream, String> labels = new HashMap<>();
-        final Set<String> endedLabels = new HashSet<>();
+        final SequencedSet<String> endedLabels = new LinkedHashSet<>();
         final MailboxCursor cursor;
         boolean isOpen;
         long credit;
@@ -132,6 +132,9 @@ final class MailRouter {
             int label = 1;
             while (!reader.endedLabels.add(String.valueOf(label)) || !reader.cursor.takeLabel(String.valueOf(label)))
                 label++;
+            // The socket forgets the oldest, so the reader comes to use that again.
+            while (reader.endedLabels.size() > machine.bound("ended labels", Integer.MAX_VALUE, 1))
+                reader.endedLabels.removeFirst();
             reader.labels.put(stream, String.valueOf(label));
             reader.connection.onAsked(String.valueOf(label), name);
         }

@@ -30,7 +30,8 @@ class MailSearchTest {
 
     /**
      * Takes a first seed and a count. It prints the story of a single seed that fails, and else one line for each. With {@code begin}
-     * or {@code end}, and a folder, it tells only that part of each story, and the folder has what lies between.
+     * or {@code end}, and a folder, it tells only that part of each story, and the folder has what lies between. With {@code small},
+     * its routers have tiny bounds.
      */
     static void main(String[] arguments) throws Exception {
         long first = Long.parseLong(arguments[0]);
@@ -38,13 +39,16 @@ class MailSearchTest {
         Search.Trial trial = seed -> {
             var showings = new HashMap<String, Long>();
             try {
-                if (arguments.length > 2)
+                if (arguments.length > 3)
                     tellPart(seed, arguments[2].equals("begin"), Path.of(arguments[3], seed + ".zip"));
                 else
                     World.run(
                             seed,
-                            world -> showings.put("messages shown", (long)
-                                    new DrawnMailStory(world).hostile().tell()));
+                            world -> showings.put("messages shown", (long) (arguments.length > 2
+                                            ? DrawnMailStory.withSmallBounds(world)
+                                            : new DrawnMailStory(world))
+                                    .hostile()
+                                    .tell()));
                 return new Search.Result(List.of(), showings);
             } catch (AssertionError e) {
                 return new Search.Result(List.of(findingOf(e, count == 1)), showings);
@@ -95,6 +99,17 @@ class MailSearchTest {
             World.run(
                     Seeds.of(i),
                     world -> showings.add(new DrawnMailStory(world).hostile().tell()));
+        assertThat(showings).anyMatch(count -> count > 50);
+    }
+
+    @Test
+    void norDoCachesPagesAndPeriodsThatAStoryOutgrows() throws Exception {
+        var showings = new ArrayList<Integer>();
+        for (int i = 25; i <= 36; i++)
+            World.run(
+                    Seeds.of(i),
+                    world -> showings.add(
+                            DrawnMailStory.withSmallBounds(world).hostile().tell()));
         assertThat(showings).anyMatch(count -> count > 50);
     }
 

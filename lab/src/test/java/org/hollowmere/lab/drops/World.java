@@ -170,6 +170,9 @@ final class World {
     /** Owners that start while this is set have all their facts refused until it is cleared, as if no reserve were left. */
     boolean hasNoRoomForFacts;
 
+    /** Of the machines that are made while it is set. */
+    boolean hasSmallBounds;
+
     Sleep sleepOfNewRouters = Sleep.NEVER;
 
     SimNetwork.Observer observer = (_, _) -> {};
@@ -256,6 +259,7 @@ final class World {
                 name,
                 folder.resolve(name),
                 new SplittableRandom(seeds.stream(name).nextLong())));
+        if (hasSmallBounds) machines.getLast().drawBounds(seed);
         return machines.getLast();
     }
 

@@ -35,7 +35,7 @@ public final class FileMail implements MailStorage {
     private static final long LABEL_MILLIS = Duration.ofDays(9).toMillis();
 
     /** Each takes far more in the index than a short one does in the file. */
-    private static final int MESSAGES_PER_PAGE = 4096;
+    private final int messagesPerPage = Platform.current().bound("messages in a page", 4096, 1);
 
     private final Storage file;
     private final Converter converter;
@@ -43,6 +43,7 @@ public final class FileMail implements MailStorage {
     private final AtomicLong facts = new AtomicLong();
     private final Turns listing = new Turns();
     private boolean hasListed;
+    private volatile long raisedFloor;
 
     /** The first and the last of this run's parcels, or the start. */
     private volatile Position firstOwn = Position.START;
@@ -154,6 +155,7 @@ public final class FileMail implements MailStorage {
 
     @Override
     public long write(List<Fact> some) throws StorageFailure {
+        assert raisedFloor <= file.newestEpoch() : "the floor has passed the epoch that dates new facts";
         file.write(items(some));
         return 0;
     }
@@ -212,6 +214,7 @@ public final class FileMail implements MailStorage {
     @Override
     public void raiseFloor(long began) throws StorageFailure {
         file.write(List.of(new Item(FLOOR, began, new byte[0])));
+        raisedFloor = began;
         for (Section section : FactFormat.SECTIONS) {
             file.forEachPage(section, items -> {
                 var old = new ArrayList<Name>();
@@ -271,7 +274,7 @@ public final class FileMail implements MailStorage {
             if (listed.isEmpty()) listed.addAll(list());
             var page = new ArrayList<StoredLetter>();
             for (int messages = 0;
-                    messages < MESSAGES_PER_PAGE && !listed.isEmpty();
+                    messages < messagesPerPage && !listed.isEmpty();
                     messages += page.getLast().messages().size()) page.add(listed.remove());
             return page;
         }

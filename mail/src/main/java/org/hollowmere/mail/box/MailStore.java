@@ -1,6 +1,5 @@
 package org.hollowmere.mail.box;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -51,13 +50,11 @@ public final class MailStore implements AutoCloseable {
     /** Each may have a parcel and a label's fact, with a label of up to a kilobyte in both. */
     public static final int MAX_BATCH_STREAMS = 128;
 
-    public static final long FLOOR_EVERY_MILLIS = Duration.ofHours(1).toMillis();
-
     /** A start lists fewer in one short page, and a device that sleeps pays for each request. */
-    private static final int PICKS_WORTH_ERASING = 8;
+    private final int picksWorthErasing = Platform.current().bound("picks worth erasing", 8, 1);
 
     /** Beyond so many, one search for the letters of acks goes on to the end. */
-    private static final int MAX_UNMET = 1024;
+    private final int maxUnmet = Platform.current().bound("unmet acks", 1024, 1);
 
     /**
      * What the messages of one incoming stream share.
@@ -328,7 +325,7 @@ public final class MailStore implements AutoCloseable {
             if (!storage.isRemote() && !Acks.areOfWhatWasGiven(ledger, requests)) index();
             Acks.Outcome outcome = Acks.write(ledger, requests, storage.timeOr(networkTime));
             if (storage.isRemote()) {
-                if (unmet.size() <= MAX_UNMET) unmet.addAll(outcome.unmet());
+                if (unmet.size() <= maxUnmet) unmet.addAll(outcome.unmet());
                 hasSweepDue = true;
                 return outcome.results().stream()
                         .map(it -> new AckResult(it, null))
@@ -365,16 +362,20 @@ public final class MailStore implements AutoCloseable {
         List<MessageName> sought = List.copyOf(unmet);
         if (sought.isEmpty()) return hasErased;
         checked(() -> {
-            meetUntil(_ -> sought.size() <= MAX_UNMET && sought.stream().allMatch(ledger::hasMet));
+            meetUntil(_ -> sought.size() <= maxUnmet && sought.stream().allMatch(ledger::hasMet));
             return true;
         });
         sought.forEach(unmet::remove);
         return sweepWhatIsMet(asksThirdHost) || hasErased;
     }
 
+    public static int floorPeriodMillis() {
+        return Platform.current().bound("floors", 3_600_000, 5_000);
+    }
+
     /** Only when the time is certain. Once an hour it lets the storage forget what is old. */
     public void raiseFloor(long networkTime) throws StorageFailure {
-        if (Math.abs(networkTime - flooredAt) <= FLOOR_EVERY_MILLIS || !(storage.isRemote() || isIndexed)) return;
+        if (Math.abs(networkTime - flooredAt) <= floorPeriodMillis() || !(storage.isRemote() || isIndexed)) return;
         flooredAt = networkTime;
         try (var _ = storing.take()) { // So that the floor passes no epoch that still takes records.
             storage.beginEpoch(networkTime / 1000);
@@ -382,7 +383,7 @@ public final class MailStore implements AutoCloseable {
         inTurn(sweeps, () -> {
             sweeper.raiseFloor(
                     networkTime, storage.isRemote() ? Platform.current().wallClock() : networkTime);
-            sweeper.erasePicks(PICKS_WORTH_ERASING, () -> inTurn(readings, ledger::prepare));
+            sweeper.erasePicks(picksWorthErasing, () -> inTurn(readings, ledger::prepare));
             return true;
         });
     }

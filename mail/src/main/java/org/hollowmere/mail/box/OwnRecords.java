@@ -5,7 +5,7 @@ import org.hollowmere.store.platform.Platform;
 
 /** The positions of one writer's records. Any thread may use it. */
 public final class OwnRecords {
-    private static final long EPOCH_SECONDS = 3600;
+    private final int epochSeconds = Platform.current().bound("epoch", 3600, 5);
 
     private final long writer = Platform.current().random().nextLong();
     private long epoch;
@@ -15,7 +15,7 @@ public final class OwnRecords {
     public synchronized Position next(long networkTime, long newestEpoch) {
         long now = networkTime / 1000;
         if (count == 0) epoch = Math.max(newestEpoch + 1, now);
-        else if (epoch < now - EPOCH_SECONDS) epoch = now;
+        else if (epoch < now - epochSeconds) epoch = now;
         epoch = Math.max(epoch, newestEpoch);
         return new Position(epoch, writer, ++count);
     }

@@ -36,6 +36,14 @@ public final class Acks {
                     : new Request(connection, label, seq, meaning.stream(), !meaning.isOwn());
         }
 
+        /** {@link Labels} may have forgotten a stream of the connection's own, which it has been given under that label. */
+        private Request recalled() {
+            Long own = stream != null ? null : connection.progress().ownStreamUnder(LabelUses.numberOf(label));
+            return own != null && seq <= connection.progress().givenUpTo(own)
+                    ? new Request(connection, label, seq, own, false)
+                    : this;
+        }
+
         private boolean isOfWhatWasGiven() {
             return stream != null && seq <= connection.progress().givenUpTo(stream);
         }
@@ -93,7 +101,9 @@ public final class Acks {
      * It takes one round trip. A label that another connection chose takes one more before it, to all three hosts: of the two that have
      * recorded a use, one may lie.
      */
-    public static Outcome write(Ledger ledger, List<Request> requests, long now) throws StorageFailure {
+    public static Outcome write(Ledger ledger, List<Request> asMade, long now) throws StorageFailure {
+        List<Request> requests =
+                ledger.think(_ -> asMade.stream().map(Request::recalled).toList());
         boolean knowsAllLabels = requests.stream().anyMatch(Request::isCarried) && ledger.list(true);
         Acks acks = ledger.think(facts -> new Acks(facts, ledger.isOneCopy(), knowsAllLabels, now));
         List<Resolved> resolved =
@@ -108,7 +118,7 @@ public final class Acks {
 
     /** Whether each names a message that its own connection has been given. */
     public static boolean areOfWhatWasGiven(Ledger ledger, List<Request> requests) {
-        return ledger.think(_ -> requests.stream().allMatch(Request::isOfWhatWasGiven));
+        return ledger.think(_ -> requests.stream().map(Request::recalled).allMatch(Request::isOfWhatWasGiven));
     }
 
     private Resolved resolve(Request request) {

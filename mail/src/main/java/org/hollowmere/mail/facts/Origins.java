@@ -6,12 +6,13 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.LongUnaryOperator;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
 /** Of the streams that one connection has been shown. Each is kept until it is acknowledged, and for a while after that. */
 final class Origins {
     /** An application may acknowledge a message first, and then answer it. */
-    static final int KEPT_ACKNOWLEDGED = 4096;
+    private final int keptAcknowledged = Platform.current().bound("origins", 4096, 2);
 
     private record Kept(long stream, Origin origin) {}
 
@@ -37,7 +38,7 @@ final class Origins {
 
     void onAcknowledged(MessageName upTo) {
         acknowledged.putLast(upTo.stream(), Math.max(upTo.seq(), acknowledged.getOrDefault(upTo.stream(), -1L)));
-        if (acknowledged.size() <= KEPT_ACKNOWLEDGED) return;
+        if (acknowledged.size() <= keptAcknowledged) return;
 
         Map.Entry<Long, Long> oldest = acknowledged.pollFirstEntry();
         if (oldest.getValue() >= shownUpTo.applyAsLong(oldest.getKey())) origins.clear(oldest.getKey());

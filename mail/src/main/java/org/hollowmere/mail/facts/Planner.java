@@ -279,6 +279,7 @@ final class Planner {
         }
 
         void show(StoredLetter.Part part, MessageName name, boolean wasPicked) {
+            assert part.key() == null || facts.standingOf(part.key()) == Standing.UNREAD : "its key is acknowledged";
             if (name.stream() != letter.stream()) {
                 showings.add(new Showing(letter, part, name, StreamLabels.of(name.stream()), false, true));
                 return;
@@ -302,7 +303,7 @@ final class Planner {
                     && reader.labels.claim(chosen.toString(), letter.stream(), isOwn, isOnlyUser);
             if (!holds) return StreamLabels.of(letter.stream());
 
-            if (holder == null) progress.onLabelled(number, letter.stream());
+            if (holder == null) progress.onLabelled(number, letter.stream(), isOwn);
             return chosen;
         }
 

@@ -20,7 +20,7 @@ final class Progress {
     /** A keyed message that has been shown, and whether it was also sent during the connection. */
     record Shown(MessageName name, Key key, boolean isNew) {}
 
-    private record Labelled(long label, long stream) {}
+    private record Labelled(long label, long stream, boolean isOwn) {}
 
     private record Absent(long stream, Position letter, FactStore.Finding.Missing why) {}
 
@@ -55,7 +55,8 @@ final class Progress {
                 it -> List.of(it.letter, it.rank, it.willCome),
                 in -> new GivenUp(in.position(), in.number(), in.flag()));
         given = space.names();
-        labelled = space.table(it -> List.of(it.label, it.stream), in -> new Labelled(in.number(), in.number()));
+        labelled = space.table(
+                it -> List.of(it.label, it.stream, it.isOwn), in -> new Labelled(in.number(), in.number(), in.flag()));
         due = space.numbers();
         stuck = space.numbers();
         origins = new Origins(space, stream -> placeIn(stream).seq);
@@ -67,6 +68,7 @@ final class Progress {
     }
 
     void moveTo(Place place) {
+        assert place.letter.compareTo(placeIn(place.stream).letter) > 0 : "a stream would be shown out of order";
         places.replace(place, place.stream);
     }
 
@@ -108,9 +110,16 @@ final class Progress {
         return it == null ? null : it.stream;
     }
 
-    void onLabelled(long label, long stream) {
+    /** The same, if this connection has opened it. */
+    @Nullable
+    Long ownStreamUnder(long label) {
+        Labelled it = labelled.first(label);
+        return it == null || !it.isOwn ? null : it.stream;
+    }
+
+    void onLabelled(long label, long stream, boolean isOwn) {
         assert streamUnder(label) == null : "an ack under that label would cover two streams";
-        labelled.add(new Labelled(label, stream));
+        labelled.add(new Labelled(label, stream, isOwn));
     }
 
     Origins origins() {

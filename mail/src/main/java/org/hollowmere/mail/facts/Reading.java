@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.hollowmere.mail.facts.FactStore.Finding;
 import org.hollowmere.mail.facts.Planner.Obstacle;
 import org.hollowmere.mail.facts.Planner.Step;
+import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Reading implements AutoCloseable {
     /** Of the letters that are fetched again, or asked about, at once. */
-    private static final int PAGE = 64;
+    private final int pageSize = Platform.current().bound("letters that wait", 64, 1);
 
     /** Of one page. Two routers that keep outbidding each other must pause. */
     private static final int MAX_PLANS = 8;
@@ -328,16 +329,16 @@ public final class Reading implements AutoCloseable {
     private List<Progress.Waiting> heads(boolean areStuck) {
         var heads = new ArrayList<Progress.Waiting>();
         for (Progress.Waiting head = progress.waiting().first();
-                head != null && heads.size() < PAGE;
+                head != null && heads.size() < pageSize;
                 head = progress.waiting().firstBeyond(head.stream())) {
             if (progress.stuck().has(head.stream()) == areStuck) heads.add(head);
         }
         return heads;
     }
 
-    private static <T> List<T> first(Iterable<T> all) {
+    private <T> List<T> first(Iterable<T> all) {
         var some = new ArrayList<T>();
-        for (var it = all.iterator(); some.size() < PAGE && it.hasNext(); ) some.add(it.next());
+        for (var it = all.iterator(); some.size() < pageSize && it.hasNext(); ) some.add(it.next());
         return some;
     }
 

@@ -16,6 +16,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.hollowmere.mail.facts.Inventory.Header;
+import org.hollowmere.store.platform.Platform;
 
 /**
  * Frees the room of acknowledged mail. Nothing else erases a confirmed letter, and this does so only on proof: an ack reaches its end, all
@@ -23,7 +24,7 @@ import org.hollowmere.mail.facts.Inventory.Header;
  */
 public final class Sweeper {
     /** Of the letters and keys in one round. */
-    private static final int ROUND = 1024;
+    private final int roundSize = Platform.current().bound("round of a sweep", 1024, 1);
 
     /** Far longer than an epoch of any writer, and than clocks differ. A file has no other writer. */
     private static final long FLOOR_AGE_SECONDS = Duration.ofDays(2).toSeconds();
@@ -97,7 +98,7 @@ public final class Sweeper {
     public void erasePicks(int least, Bidder bidder) throws StorageFailure {
         for (Position after = Position.START; ; ) {
             var spent = new SpentPicks(after);
-            while (spent.letters.size() < ROUND && ledger.think(spent::weighNext)) {}
+            while (spent.letters.size() < roundSize && ledger.think(spent::weighNext)) {}
             if (spent.letters.size() < least) return;
             ledger.write(asFacts(List.of(), List.copyOf(spent.unwritten)));
             if (!bidder.outbidAll()) return;
@@ -151,7 +152,7 @@ public final class Sweeper {
     private boolean sweepDue() throws StorageFailure {
         boolean hasErased = false;
         while (hasWork()) {
-            Round round = ledger.think(facts -> new Round(facts, ledger.isOneCopy()));
+            Round round = ledger.think(facts -> new Round(facts, ledger.isOneCopy(), roundSize));
             try {
                 carryOut(round);
             } catch (StorageFailure e) {
@@ -165,6 +166,8 @@ public final class Sweeper {
 
     private void carryOut(Round round) throws StorageFailure {
         ledger.write(asFacts(List.copyOf(round.acks), List.copyOf(round.keys)));
+        assert ledger.think(_ -> round.isProven())
+                : "a letter would be erased without a written ack, or with a key that is not done";
         if (!round.letters.isEmpty())
             ledger.store().erase(round.letters.stream().map(Header::position).toList());
         ledger.change(facts -> {
@@ -208,6 +211,7 @@ public final class Sweeper {
         final Facts facts;
         final Inventory inventory;
         final boolean isOneCopy;
+        final int roundSize;
         final List<MessageName> places = new ArrayList<>();
 
         // To be written before anything is erased.
@@ -220,18 +224,27 @@ public final class Sweeper {
         /** Of letters that stay, the messages that will never be shown. */
         final Map<Position, LongPredicate> parts = new HashMap<>();
 
-        Round(Facts facts, boolean isOneCopy) {
+        Round(Facts facts, boolean isOneCopy, int roundSize) {
+            this.roundSize = roundSize;
             this.facts = facts;
             this.isOneCopy = isOneCopy;
             inventory = facts.inventory();
-            for (MessageName from; !isFull() && places.size() < ROUND && (from = inventory.takeDue()) != null; ) {
+            for (MessageName from; !isFull() && places.size() < roundSize && (from = inventory.takeDue()) != null; ) {
                 places.add(from);
                 if (settleKeys(from)) erase(from);
             }
         }
 
+        /** As verify/models/facts.pml proves of an erasure. A letter of repeats needs no ack, since its keys hide it. */
+        boolean isProven() {
+            return letters.stream()
+                    .allMatch(it -> inventory.keysOf(it.position()).stream()
+                                    .allMatch(held -> facts.doneAs(held.key(), true) != null)
+                            && (it.lastUnkeyed() < 0 || reaches(it, it.lastUnkeyed(), true)));
+        }
+
         boolean isFull() {
-            return letters.size() + parts.size() >= ROUND || keys.size() >= Fact.MAX_ENTRIES;
+            return letters.size() + parts.size() >= roundSize || keys.size() >= Fact.MAX_ENTRIES;
         }
 
         /** Makes the keys done that acks are proven to name, whether or not their letters are stored. False if the round is full. */

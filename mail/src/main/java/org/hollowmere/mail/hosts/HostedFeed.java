@@ -45,10 +45,10 @@ import org.jspecify.annotations.Nullable;
  * polled, and in all three when it <i>audits</i>, which nothing waits for.
  */
 final class HostedFeed implements LetterFeed, DropWatch.Listener {
-    private static final int PAGE_BYTES = 1 << 20;
+    private final int pageBytes = Platform.current().bound("bytes in a page", 1 << 20, 20);
 
     /** Of the letters that wait for a reader who lags. It must then scan for them. */
-    private static final int MAX_FRESH_BYTES = 2 << 20;
+    private final int maxFreshBytes = Platform.current().bound("fresh bytes", 2 << 20, 200);
 
     /** For so long a write that has failed, or an earlier run's, may still be on its way. */
     private static final Duration UNSETTLED = Duration.ofSeconds(70);
@@ -105,7 +105,7 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
         void add(Fresh letter) {
             fresh.add(letter);
             freshBytes += letter.bytes;
-            if (freshBytes <= MAX_FRESH_BYTES) return;
+            if (freshBytes <= maxFreshBytes) return;
             for (Fresh it : takeFresh()) {
                 if (!ofDrop) met.remove(letters.id(it.position));
                 goBackTo(it.position);
@@ -422,7 +422,7 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
 
     private List<StoredLetter> page() {
         var page = new ArrayList<StoredLetter>();
-        for (int bytes = 0; bytes < PAGE_BYTES && !ready.isEmpty(); ) {
+        for (int bytes = 0; bytes < pageBytes && !ready.isEmpty(); ) {
             page.add(ready.remove());
             for (StoredLetter.Part part : page.getLast().messages()) bytes += part.data().length;
         }

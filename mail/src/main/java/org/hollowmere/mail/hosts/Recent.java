@@ -2,13 +2,14 @@ package org.hollowmere.mail.hosts;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.RecordId;
 
 /** The highest version of each record that has lately been met, so that it is not fetched from a second host. Any thread may use it. */
 final class Recent {
     /** Beyond this a record may be fetched again, which does no harm. */
-    private static final int MAX_RECORDS = 1 << 15;
+    private final int maxRecords = Platform.current().bound("recent records", 1 << 15, 2);
 
     private final SequencedMap<RecordId, Long> versions = new LinkedHashMap<>();
 
@@ -20,7 +21,7 @@ final class Recent {
     synchronized boolean add(RecordId id, long version) {
         if (has(id, version)) return false;
         versions.put(id, version);
-        if (versions.size() > MAX_RECORDS) versions.pollFirstEntry();
+        if (versions.size() > maxRecords) versions.pollFirstEntry();
         return true;
     }
 

@@ -189,7 +189,7 @@ public final class MailPolicy implements Policy {
     public int percentFull(Holdings holdings, long quota) throws IOException {
         if (isFull(holdings)) return 100;
 
-        long room = Math.min(hostQuota, holdings.bytes() + freeForMail(holdings));
+        long room = Math.max(1, Math.min(hostQuota, holdings.bytes() + freeForMail(holdings)));
         return (int) Math.min(99, 100 * holdings.bytes() / room);
     }
 

@@ -52,4 +52,9 @@ public interface Platform {
     byte[] argon2id(Argon2id cost, byte[] password, byte[] salt);
 
     Disk disk();
+
+    /** The size of a cache or a page, or a period. The lab's searches draw one near {@code least}, so that short stories cross it. */
+    default int bound(String name, int usual, int least) {
+        return usual;
+    }
 }
