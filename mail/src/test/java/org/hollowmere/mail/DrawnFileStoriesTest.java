@@ -71,10 +71,10 @@ class DrawnFileStoriesTest {
         store.close();
     }
 
-    @RepeatedTest(12)
+    @RepeatedTest(40)
     void whatIsShownIsWhatWasSentAndEachLossLeavesAGap() throws Exception {
         for (int step = 0; step < STEPS; step++) {
-            now += random.nextInt(10) == 0 ? random.nextInt(-600_000, 7_200_000) : random.nextInt(60_000);
+            now += random.nextInt(4) == 0 ? random.nextInt(-600_000, 7_200_000) : random.nextInt(60_000);
             switch (random.nextInt(12)) {
                 case 0, 1, 2, 3, 4 -> send();
                 case 5, 6 ->
@@ -82,8 +82,8 @@ class DrawnFileStoriesTest {
                             read().stream().filter(_ -> random.nextInt(4) == 0).toList());
                 case 7, 8 -> acknowledge(read());
                 case 9 -> restart();
-                case 10 -> loseARecord();
-                default -> read();
+                case 10 -> loseARecord(random.nextBoolean());
+                default -> store.raiseFloor(now);
             }
         }
         acknowledge(read());
@@ -149,15 +149,16 @@ class DrawnFileStoriesTest {
         store.warmUp();
     }
 
-    private void loseARecord() throws Exception {
+    private void loseARecord(boolean isAParcel) throws Exception {
         Set<MessageName> before = stored();
         store.close();
         try (var other = DriverManager.getConnection("jdbc:sqlite:" + file.toUri());
                 var statement = other.createStatement()) {
+            String among = isAParcel ? " FROM records WHERE substr(id, 1, 1) = x'00'" : " FROM records";
             statement.executeUpdate(
-                    "UPDATE records SET bytes = zeroblob(length(bytes)) WHERE position = (SELECT position FROM records"
+                    "UPDATE records SET bytes = zeroblob(length(bytes)) WHERE position = (SELECT position" + among
                             + " ORDER BY position LIMIT 1 OFFSET " + random.nextInt(1 << 20)
-                            + " % (SELECT count(*) FROM records))");
+                            + " % max(1, (SELECT count(*)" + among + ")))");
         }
         OneCopyStorage.salvage(file);
         Thread.sleep(2); // The damaged file is named by the millisecond.

@@ -110,6 +110,21 @@ class ErasedMailTest {
         assertThatTheSecondLeavesAGap();
     }
 
+    @Test
+    void andNoLaterFloorTakesThatGapAway() throws Exception {
+        store(message(0, "message 0"));
+        now += 120 * MINUTE;
+        store(message(1, "message 1"));
+        salvageWithout("message 0");
+
+        store.raiseFloor(now);
+        reopen();
+
+        assertThat(Mail.read(store))
+                .map(it -> requireNonNull(it.message().posting()).followsGap())
+                .containsExactly(true);
+    }
+
     /** The release b664abbb raised it past the epoch in which it went on storing. */
     @Test
     void alsoBelowAFloorThatIsTooHigh() throws Exception {
@@ -133,11 +148,16 @@ class ErasedMailTest {
         assertThat(pragma("user_version")).isEqualTo(4);
     }
 
-    private void assertThatTheSecondLeavesAGap() throws Exception {
+    private void salvageWithout(String text) throws Exception {
         store.close();
-        Files.writeString(file, Files.readString(file, ISO_8859_1).replace("message 1", "\0".repeat(9)), ISO_8859_1);
+        Files.writeString(
+                file, Files.readString(file, ISO_8859_1).replace(text, "\0".repeat(text.length())), ISO_8859_1);
         OneCopyStorage.salvage(file);
         reopen();
+    }
+
+    private void assertThatTheSecondLeavesAGap() throws Exception {
+        salvageWithout("message 1");
 
         assertThat(Mail.read(store))
                 .map(it -> requireNonNull(it.message().posting()).followsGap())

@@ -382,7 +382,9 @@ public final class MailStore implements AutoCloseable {
         }
         inTurn(sweeps, () -> {
             sweeper.raiseFloor(
-                    networkTime, storage.isRemote() ? Platform.current().wallClock() : networkTime);
+                    networkTime,
+                    storage.isRemote() ? Platform.current().wallClock() : networkTime,
+                    storage.continuity().restored());
             sweeper.erasePicks(picksWorthErasing, () -> inTurn(readings, ledger::prepare));
             return true;
         });
@@ -422,7 +424,7 @@ public final class MailStore implements AutoCloseable {
         sweep(true);
         if (storage.isRemote())
             inTurn(sweeps, () -> {
-                sweeper.raiseFloor(storage.timeOr(0), Platform.current().wallClock());
+                sweeper.raiseFloor(storage.timeOr(0), Platform.current().wallClock(), false);
                 return true;
             });
         storage.forgetKeys();

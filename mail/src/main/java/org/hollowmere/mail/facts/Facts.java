@@ -134,6 +134,13 @@ final class Facts {
         }
     }
 
+    /** Whether the letter before the one that begins with that message has neither been met nor is acknowledged. */
+    boolean lacksPredecessor(MessageName first, long sentAt, Position previous) {
+        return !previous.equals(Position.START)
+                && !Planner.isPassed(this, first, sentAt, previous)
+                && !inventory.hasBefore(first, previous);
+    }
+
     /** Returns what {@link #onListed} needs. */
     long beginListing() {
         return ++clock;

@@ -96,6 +96,10 @@ final class Inventory {
         return erased.has(letter);
     }
 
+    Iterable<Header> letters() {
+        return headers.with();
+    }
+
     /** Those of that stream that reach that {@code seq}, in order. */
     Iterable<Header> letters(long stream, long from) {
         return headers.from(stream, from);

@@ -110,12 +110,8 @@ public final class Ledger {
 
     /** Of a file's letter, once all before it have been met: whether its predecessor is neither stored nor acknowledged. */
     public boolean lacksPredecessor(StoredLetter letter) {
-        return think(facts -> {
-            var first = new MessageName(letter.stream(), letter.first());
-            return !letter.previous().equals(Position.START)
-                    && !facts.inventory().hasBefore(first, letter.previous())
-                    && !Planner.isPassed(facts, first, letter.sentAt(), letter.previous());
-        });
+        return think(it -> it.lacksPredecessor(
+                new MessageName(letter.stream(), letter.first()), letter.sentAt(), letter.previous()));
     }
 
     /** Whether a message with that key has been acknowledged for good. */

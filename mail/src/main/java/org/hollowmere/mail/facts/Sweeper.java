@@ -73,8 +73,9 @@ public final class Sweeper {
      * Lets the store forget what is old. It needs all three hosts, and passes no stored letter, nor an ack whose keys are not done.
      *
      * @param otherClock hosts take no mail below the floor, so two clocks must agree on it
+     * @param mayHaveLostMail it then passes no missing predecessor of a letter that it has met, which would pass for acknowledged
      */
-    public void raiseFloor(long networkTime, long otherClock) throws StorageFailure {
+    public void raiseFloor(long networkTime, long otherClock, boolean mayHaveLostMail) throws StorageFailure {
         long now = Math.min(networkTime, otherClock);
         listings.put(Math.max(networkTime, otherClock) / 1000, ledger.think(Facts::beginListing));
         if (!ledger.list(true)) return;
@@ -83,6 +84,7 @@ public final class Sweeper {
                 awaitsThirdHost() ? OptionalLong.empty() : ledger.store().oldestLetter();
         if (oldest.isEmpty()) return;
         long floor = Math.min(oldest.getAsLong(), now / 1000 - (ledger.isOneCopy() ? 0 : FLOOR_AGE_SECONDS));
+        if (mayHaveLostMail) floor = Math.min(floor, ledger.think(Sweeper::oldestLoss));
         if (floor <= ledger.think(Facts::floor)) return;
         ledger.store().raiseFloor(floor);
         ledger.onWritten(List.of(new Fact.Floor(floor)));
@@ -135,6 +137,15 @@ public final class Sweeper {
         for (int from = 0; from < done.size(); from += Fact.MAX_ENTRIES)
             facts.add(new Fact.Done(done.subList(from, Math.min(done.size(), from + Fact.MAX_ENTRIES))));
         return facts;
+    }
+
+    private static long oldestLoss(Facts facts) {
+        long oldest = Long.MAX_VALUE;
+        for (Header it : facts.inventory().letters())
+            if (!it.previous().isInDrop()
+                    && facts.lacksPredecessor(new MessageName(it.stream(), it.first()), it.sentAt(), it.previous()))
+                oldest = Math.min(oldest, it.previous().began());
+        return oldest;
     }
 
     /** It reads all that the run knows, so it does that once a day. */

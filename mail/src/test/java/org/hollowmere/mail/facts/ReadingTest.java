@@ -357,11 +357,11 @@ class ReadingTest {
         StoredLetter unread = new Sender(hosts, 1, false).send("unread");
         hosts.now += 9 * DAY;
         var deaf = new Run(hosts, 0);
-        deaf.sweeper.raiseFloor(hosts.now, hosts.now);
+        deaf.sweeper.raiseFloor(hosts.now, hosts.now, false);
         assertThat(deaf.ledger.<Long>think(Facts::floor)).isZero();
 
         Run run = run();
-        run.sweeper.raiseFloor(hosts.now, hosts.now);
+        run.sweeper.raiseFloor(hosts.now, hosts.now, false);
 
         assertThat(run.ledger.<Long>think(Facts::floor))
                 .isEqualTo(unread.position().began());
@@ -374,7 +374,7 @@ class ReadingTest {
         run.ledger.onWritten(List.of(new Fact.Done(List.of(key))));
 
         for (int day = 0; day < 36; day++, hosts.now += DAY) {
-            run.sweeper.raiseFloor(hosts.now, hosts.now);
+            run.sweeper.raiseFloor(hosts.now, hosts.now, false);
             assertThat(run.ledger.isDone(key)).as("day " + day).isEqualTo(day < 34);
         }
     }
