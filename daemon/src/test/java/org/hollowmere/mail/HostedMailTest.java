@@ -156,9 +156,9 @@ class HostedMailTest extends MailStories {
     @Override
     void freezeDuringTheNextWrite() {
         isLateArrivalJudged = false;
-        network.tap = (from, _, _) -> {
-            // The last write may only now be reaching its third host.
-            if (from.equals(caller) && isLateArrivalJudged) clock.set(2 * MINUTE);
+        network.tap = (from, _, request) -> {
+            // The last write, or the run's first scan, may only now be reaching its third host.
+            if (from.equals(caller) && isLateArrivalJudged && writes(request, _ -> true)) clock.set(2 * MINUTE);
         };
     }
 
