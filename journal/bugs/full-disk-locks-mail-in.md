@@ -9,7 +9,7 @@
 
 **Cause.** Mail left 1.5 MiB free, and the index needs some hundred bytes for each keyed message. One failed write made the whole index useless.
 
-**Cure.** A file takes mail only if it can hold room for the index of all that it has, in `NAME.db-index`, which stays across restarts. For a disk that is full already, as b664abbb could leave it:
+**Cure.** A file takes mail only if there is room for the index of all that it has. It holds that in `NAME.db-index`, which stays across restarts. For a disk that is full already, as b664abbb could leave it:
 
 - A page that one place refuses goes to the next, and last to the heap. No place takes the room that acks need.
 - The run does not index all letters ahead of its reader unless that fits, and it forgets a letter's rows once that is erased.

@@ -42,6 +42,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class DrawnFileStoriesTest {
     private static final int STEPS = 80;
+    private static final List<Section> LOSABLE =
+            List.of(Section.PARCELS, Section.PARCELS, Section.ACKS, Section.ACKS, Section.DONE, Section.OWN);
 
     private static final class Flow {
         final MailStore.Inflow inflow = new MailStore.Inflow(0, 0, new byte[0]);
@@ -80,9 +82,9 @@ class DrawnFileStoriesTest {
                 case 5, 6 ->
                     acknowledge(
                             read().stream().filter(_ -> random.nextInt(4) == 0).toList());
-                case 7, 8 -> acknowledge(read());
+                case 7 -> acknowledge(read());
                 case 9 -> restart();
-                case 10 -> loseARecord(random.nextBoolean());
+                case 8, 10 -> loseARecord(LOSABLE.get(random.nextInt(LOSABLE.size())));
                 default -> store.raiseFloor(now);
             }
         }
@@ -149,15 +151,16 @@ class DrawnFileStoriesTest {
         store.warmUp();
     }
 
-    private void loseARecord(boolean isAParcel) throws Exception {
+    private void loseARecord(Section section) throws Exception {
         Set<MessageName> before = stored();
         store.close();
         try (var other = DriverManager.getConnection("jdbc:sqlite:" + file.toUri());
                 var statement = other.createStatement()) {
-            String among = isAParcel ? " FROM records WHERE substr(id, 1, 1) = x'00'" : " FROM records";
+            String among = " FROM records WHERE substr(id, 1, 1) = x'%02x'".formatted(section.ordinal());
             statement.executeUpdate(
                     "UPDATE records SET bytes = zeroblob(length(bytes)) WHERE position = (SELECT position" + among
-                            + " ORDER BY position LIMIT 1 OFFSET " + random.nextInt(1 << 20)
+                            + " ORDER BY position DESC LIMIT 1 OFFSET "
+                            + (random.nextBoolean() ? 0 : random.nextInt(1 << 20))
                             + " % max(1, (SELECT count(*)" + among + ")))");
         }
         OneCopyStorage.salvage(file);

@@ -101,6 +101,43 @@ class IndexRoomTest {
         });
     }
 
+    @Test
+    void theRoomThatShortMailHasHeldGoesToLongMailOnceItIsRead() throws Exception {
+        onADiskOf(24 * MIB, () -> {
+            try (MailStore store = open(withNoOtherPlace(0))) {
+                while (storeABatch(store)) {}
+            }
+            try (MailStore store = open(withNoOtherPlace(0))) {
+                store.warmUp();
+                Mail.read(store);
+                readAndAcknowledge(store);
+
+                assertThat(fillWithLongMail(store)).isGreaterThan(14 * MIB);
+            }
+        });
+    }
+
+    @Test
+    void aFileThatLongMailHasGrownTakesShortMailOnceItIsRead() throws Exception {
+        onADiskOf(24 * MIB, () -> {
+            try (MailStore store = open(withNoOtherPlace(64 * MIB))) {
+                store.warmUp();
+                fillWithLongMail(store);
+                readAndAcknowledge(store);
+
+                while (stored < 30 * BATCH) assertThat(storeABatch(store)).isTrue();
+                assertThat(readAndAcknowledge(store)).isEqualTo(stored);
+            }
+        });
+    }
+
+    private static long fillWithLongMail(MailStore store) {
+        long bytes = 0;
+        while (store.store(List.of(Mail.arrival(StreamLabels.next(), 0, "x".repeat(MIB))), NOW, _ -> {})
+                .contains(SAFE)) bytes += MIB;
+        return bytes;
+    }
+
     private ScratchSpace withNoOtherPlace(long heapBytes) {
         return new ScratchSpace(folder.resolve("box.db-index"), List.of(), heapBytes);
     }

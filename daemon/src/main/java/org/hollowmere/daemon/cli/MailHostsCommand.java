@@ -114,7 +114,8 @@ final class MailHostsCommand {
 
     @Command(
             name = "status",
-            description = "Show each host's health, and how much each token holds. It fails unless all three serve.")
+            description =
+                    "Show each host's health, and how much each token holds. It fails unless all three can confirm mail.")
     void status(@Mixin JoinOptions join, @Mixin Output output) throws Problem {
         GroupFolder group = GroupFolder.open(folder);
         Operator.Report report = online(group, join, operator -> {
@@ -152,6 +153,8 @@ final class MailHostsCommand {
             throw new Problem(
                     "Not every host serves.", "Start any that is down, or use `hollowmere mail-hosts replace SEAT`.");
         }
+        if (report.hosts().values().stream().anyMatch(HostStatus::isInTrouble))
+            throw new Problem("A host serves, but cannot confirm mail.", "Its warnings say why, and what to do.");
     }
 
     @Command(

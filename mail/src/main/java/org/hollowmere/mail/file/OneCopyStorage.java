@@ -182,7 +182,7 @@ public final class OneCopyStorage implements Storage {
 
     @Override
     public synchronized boolean hasRoomForIndex() {
-        return index.hold(store.roomToErase()) || index.hasRoomFor(store.roomToErase());
+        return index.makeRoomFor(store.roomToErase());
     }
 
     /** It takes two commits, so that a start knows a batch whose first ended too late. */
@@ -362,7 +362,7 @@ public final class OneCopyStorage implements Storage {
         if (store.bytesOf(LocalRecords.box(Section.PARCELS)) + bytes > quotaBytes) {
             throw new StorageFailure(Kind.OVER_QUOTA, "The mailbox has reached its quota.", "Read its mail.");
         }
-        if (!hasRoomFor(bytes) || !index.hold(store.roomToErase() + indexBytes) || !hasRoomFor(bytes))
+        if (!index.makeRoomFor(store.roomToErase() + indexBytes) || !hasRoomFor(bytes))
             throw cannotUse(file, "its disk is full");
     }
 

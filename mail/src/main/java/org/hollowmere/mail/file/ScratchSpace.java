@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.wire.Malformed;
@@ -26,8 +25,10 @@ public final class ScratchSpace {
     private static final long MAX_HEAP_BYTES = 64 << 20;
     private static final int KEY_BYTES = 32;
 
-    /** @param file null if it is on the heap, as {@code kept} */
-    record Slot(@Nullable SlotFile file, int number, byte[] kept) {}
+    /** Where a page is. */
+    sealed interface Slot permits SlotFile.Taken, OnHeap {}
+
+    private record OnHeap(byte[] page) implements Slot {}
 
     private final byte[] key = new byte[KEY_BYTES];
     private final @Nullable SlotFile held;
@@ -74,11 +75,16 @@ public final class ScratchSpace {
     }
 
     /**
-     * Holds room on the disk for an index of up to so many bytes, and gives up what is far beyond that. False if the disk lacks it.
-     * The index of mail that is gone takes room too, and reading what is stored can add half of its own.
+     * Holds room on the disk for an index of up to so many bytes, and gives up the rest. If the disk lacks it, as when the mail file has
+     * grown over it, the other places may have it. False if they have not.
      */
-    synchronized boolean hold(long bytes) {
-        return held == null || held.resize(Math.max(bytes, held.usedBytes() + bytes / 2) - Scratch.CACHE_BYTES);
+    synchronized boolean makeRoomFor(long bytes) {
+        if (held == null) return true;
+
+        long used = onHeap + files.stream().mapToLong(SlotFile::usedBytes).sum();
+        // The index of mail that is gone takes room too, and reading what is stored can add half of its own.
+        long needed = Math.max(bytes, used + bytes / 2) - Scratch.CACHE_BYTES;
+        return held.resize(needed) || hasRoomFor(needed - used);
     }
 
     /** Whether the disks are full, and so is half of the room on the heap. The rest is for acks, which make room. */
@@ -98,20 +104,20 @@ public final class ScratchSpace {
                 .bytes(Suite.seal(key, nonce, page))
                 .toBytes();
         for (SlotFile file : files) {
-            OptionalInt number = file.write(sealed);
-            if (number.isPresent()) return new Slot(file, number.getAsInt(), new byte[0]);
+            Slot slot = file.write(sealed);
+            if (slot != null) return slot;
         }
         if (onHeap + SLOT_BYTES > heapBytes) throw new IOException("no disk has room for it");
 
         onHeap += SLOT_BYTES;
-        return new Slot(null, 0, page.clone());
+        return new OnHeap(page.clone());
     }
 
     synchronized byte[] read(Slot slot) throws IOException {
-        if (slot.file == null) return slot.kept.clone();
+        if (slot instanceof OnHeap(byte[] page)) return page.clone();
 
         try {
-            var in = new WireReader(slot.file.read(slot.number));
+            var in = new WireReader(((SlotFile.Taken) slot).read());
             return Suite.open(key, in.i64(), in.rest());
         } catch (Malformed _) {
             throw new IOException("its file has been changed");
@@ -119,8 +125,8 @@ public final class ScratchSpace {
     }
 
     synchronized void free(Slot slot) {
-        if (slot.file == null) onHeap -= SLOT_BYTES;
-        else slot.file.free(slot.number);
+        if (slot instanceof SlotFile.Taken taken) taken.free();
+        else onHeap -= SLOT_BYTES;
     }
 
     /** /tmp is often kept in memory. */

@@ -7,7 +7,9 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.OptionalInt;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +22,33 @@ final class SlotFile {
     /** It grows by so many slots at a time. */
     private static final int STEP = 32;
 
+    /** It shrinks once it has so many slots too many. */
+    private static final int SLACK = 4 * STEP;
+
+    /** A slot that is in use. Its number changes when the file shrinks. */
+    final class Taken implements ScratchSpace.Slot {
+        private int number;
+
+        byte[] read() throws IOException {
+            var bytes = new byte[SLOT_BYTES];
+            RandomAccessFile in = open();
+            in.seek((long) number * SLOT_BYTES);
+            in.readFully(bytes);
+            return bytes;
+        }
+
+        void free() {
+            vacate(number);
+            closeIfUnused();
+        }
+    }
+
     private final Path folder;
     /** Null for a temporary one, which has a new name each time, and none while it is open if the system allows that. */
     private final @Nullable Path name;
 
     private final BitSet used = new BitSet();
-    private int usedCount;
+    private final Map<Integer, Taken> taken = new HashMap<>();
     private int lowestFree;
     private @Nullable RandomAccessFile file;
     private @Nullable Path leftover;
@@ -45,7 +68,7 @@ final class SlotFile {
     }
 
     long usedBytes() {
-        return (long) usedCount * SLOT_BYTES;
+        return (long) taken.size() * SLOT_BYTES;
     }
 
     /** In its free slots, and in those that it could add. */
@@ -53,15 +76,21 @@ final class SlotFile {
         return length() - usedBytes() + Math.max(0, spareOnDisk());
     }
 
-    /** Makes it at least so long, or returns false. If it is over twice as long, it gives the rest up. */
+    /** Makes it about so long, but no shorter than its slots in use need. False if it stays shorter. */
     boolean resize(long bytes) {
-        long wanted = STEP * Math.ceilDiv(Math.max(bytes, (long) used.length() * SLOT_BYTES), STEP * SLOT_BYTES);
+        long wanted = STEP * Math.ceilDiv(Math.max(bytes, usedBytes()), STEP * SLOT_BYTES);
         long length = length() / SLOT_BYTES;
-        if (wanted <= length && length <= 2 * wanted) return true;
+        if (wanted <= length && length <= wanted + (wanted == 0 ? 0 : SLACK)) return true;
 
         try {
             if (wanted > length) return growTo(wanted);
 
+            while (used.length() > wanted) {
+                int last = used.length() - 1;
+                Taken slot = Objects.requireNonNull(taken.get(last));
+                putInLowestFree(slot, slot.read());
+                vacate(last);
+            }
             open().setLength(wanted * SLOT_BYTES);
             slots = wanted;
             return true;
@@ -72,38 +101,37 @@ final class SlotFile {
         }
     }
 
-    /** The slot's number, unless there is no room or the disk fails. */
-    OptionalInt write(byte[] slot) {
-        lowestFree = used.nextClearBit(lowestFree);
+    /** Null if there is no room, or the disk fails. */
+    @Nullable
+    Taken write(byte[] bytes) {
         try {
-            if (lowestFree >= length() / SLOT_BYTES && !growTo(lowestFree + STEP)) return OptionalInt.empty();
+            lowestFree = used.nextClearBit(lowestFree);
+            if (lowestFree >= length() / SLOT_BYTES && !growTo(lowestFree + STEP)) return null;
 
-            RandomAccessFile out = open();
-            out.seek((long) lowestFree * SLOT_BYTES);
-            out.write(slot);
-            used.set(lowestFree);
-            usedCount++;
-            return OptionalInt.of(lowestFree);
+            var slot = new Taken();
+            putInLowestFree(slot, bytes);
+            return slot;
         } catch (IOException _) {
-            return OptionalInt.empty();
+            return null;
         } finally {
             closeIfUnused();
         }
     }
 
-    byte[] read(int number) throws IOException {
-        var slot = new byte[SLOT_BYTES];
-        RandomAccessFile in = open();
-        in.seek((long) number * SLOT_BYTES);
-        in.readFully(slot);
-        return slot;
+    private void putInLowestFree(Taken slot, byte[] bytes) throws IOException {
+        lowestFree = used.nextClearBit(lowestFree);
+        RandomAccessFile out = open();
+        out.seek((long) lowestFree * SLOT_BYTES);
+        out.write(bytes);
+        slot.number = lowestFree;
+        used.set(lowestFree);
+        taken.put(lowestFree, slot);
     }
 
-    void free(int number) {
+    private void vacate(int number) {
         used.clear(number);
-        usedCount--;
+        taken.remove(number);
         lowestFree = Math.min(lowestFree, number);
-        closeIfUnused();
     }
 
     private long length() {
@@ -142,7 +170,7 @@ final class SlotFile {
     }
 
     private void closeIfUnused() {
-        if (file == null || usedCount > 0) return;
+        if (file == null || !taken.isEmpty()) return;
 
         try {
             file.close();
