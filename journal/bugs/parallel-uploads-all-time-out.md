@@ -12,5 +12,5 @@
 **Fix.** [One admission](../decisions/one-admission.md). A queue grows only by the rate that the line is known to carry, and by what its peer has been seen to take. Transfers that are late go in the order of their deadlines.
 On real processes the six now arrive in 72 s. The last of them waits 49.5 s to be accepted.
 
-**Limits.** Each of a router's destinations counts on the whole line until it has measured its own share, which takes 1.5 s. A transfer that is alone is accepted whatever is known, unless `--up-kbit` rules it out.
+**Limits.** Each of a router's destinations counted on the whole line, which was [mended later](uploads-of-several-applications-all-time-out.md). A transfer that is alone is accepted whatever is known, unless `--up-kbit` rules it out.
 On unstated lines of 500 kbit/s or less, [4 of 200 drawn networks](../decisions/one-admission.md#what-each-change-gained) still time out some uploads.

@@ -61,13 +61,19 @@ class NeighboursTest {
 
     /** Anything added to this list is a possible leak, and belongs in docs/threats/traffic.md. */
     @Test
-    void theyShareOnlyTheirGuardsTheirMemoryAndTheirViewOfOtherRouters() throws Exception {
+    void theyShareOnlyTheirGuardsTheirMemoryTheirLineAndTheirViewOfOtherRouters() throws Exception {
         for (App app : List.of(first, second)) {
             prober.tell(app, new byte[2_000]);
             app.tell(prober, new byte[2_000]);
         }
-        List<String> doors =
-                List.of("CircuitManager", "Guard", "FloodfillTable", "LocalRouterInfo", "FairPool", "SharedBuffer");
+        List<String> doors = List.of(
+                "CircuitManager",
+                "Guard",
+                "FloodfillTable",
+                "LocalRouterInfo",
+                "FairPool",
+                "SharedBuffer",
+                "LineAccount");
         Set<Object> common = reachableFrom(first.destination(), doors);
         assertThat(common).hasSizeGreaterThan(200);
         common.retainAll(reachableFrom(second.destination(), doors));

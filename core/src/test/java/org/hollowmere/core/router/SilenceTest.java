@@ -16,13 +16,16 @@ class SilenceTest {
         Stream.concat(network.floodfills.stream(), network.relays.stream())
                 .filter(other -> !other.equals(last))
                 .forEach(other -> network.evict(other.endpoint));
-        var packets = network.capture();
-        network.run(90_000);
+        network.run(10_000);
+        long before = packetsReceivedBy(last);
+        network.run(80_000);
 
-        assertThat(packets)
-                .as("it has heard itself")
-                .anyMatch(packet -> packet.to().equals(last.endpoint) && packet.sentAt() > network.now() - 80_000);
+        assertThat(packetsReceivedBy(last)).as("it has heard itself").isGreaterThan(before);
         assertThat(last.router().heardAt()).isLessThan(network.now() - 89_000);
         assertThat(last.router().status().silentMillis()).isGreaterThan(89_000);
+    }
+
+    private static long packetsReceivedBy(Machine machine) {
+        return machine.router().status().counters().getOrDefault("packets_received", 0L);
     }
 }

@@ -160,6 +160,24 @@ final class SlotsTest {
         assertThat(sender.failures).isEmpty();
     }
 
+    /** The uploads themselves fill the sender's memory, but those to the other slot go on. */
+    @Test
+    void uploadsOutliveAShortOutageOfTheirSlot() throws Refused {
+        serve(0, 1);
+        List<Stream> streams = confirm(4);
+        for (int tick = 0; tick < 100; tick++) {
+            if (tick == 40) cutOff(0);
+            if (tick == 70) network.cutOff.clear();
+            for (Stream stream : streams) {
+                if (stream.hasRoomFor(Message.MAX_DATA)) stream.send(next(Message.MAX_DATA));
+            }
+            network.run(100);
+        }
+
+        network.runUntil(() -> sender.deliveredAt.size() + sender.failures.size() == sent);
+        assertThat(sender.failures).isEmpty();
+    }
+
     @Test
     void uploadsOutliveAShortOutageOfOurOwnLine() throws Refused {
         serve(0, 1);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Crypto;
@@ -41,6 +42,9 @@ public final class VirtualNetwork {
     final FloodfillPolicy policyOfRelays;
     /** Nothing that these send arrives, and they hear nothing. */
     public final Set<Endpoint> cutOff = new HashSet<>();
+
+    /** Nothing passes from the first address to the second, if this holds. */
+    BiPredicate<Endpoint, Endpoint> hasGap = (_, _) -> false;
 
     /** What these send takes so many milliseconds longer, as behind a full modem. */
     final Map<Endpoint, Integer> uplinkDelays = new HashMap<>();
@@ -147,7 +151,7 @@ public final class VirtualNetwork {
     public void send(Endpoint from, Endpoint to, byte[] bytes, int length) {
         var packet = new Packet(now, sourceOf(from, bytes, length), to, Arrays.copyOf(bytes, length));
         tap.accept(packet);
-        if (cutOff.contains(from) || cutOff.contains(to)) return;
+        if (cutOff.contains(from) || cutOff.contains(to) || hasGap.test(from, to)) return;
         if (length > Math.min(longestPackets.getOrDefault(from, length), longestPackets.getOrDefault(to, length)))
             return;
         Integer delay = uplinkDelays.get(from);

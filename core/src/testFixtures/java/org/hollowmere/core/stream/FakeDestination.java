@@ -16,6 +16,7 @@ import org.hollowmere.core.garlic.PreKeys;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.connection.Streams;
 import org.hollowmere.core.stream.memory.StreamMemory;
+import org.hollowmere.core.stream.schedule.LineAccount;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.client.Tunnel;
@@ -105,6 +106,7 @@ final class FakeDestination implements NetworkTime, Resolver {
                 new Environment(crypto, world.random, timers, this),
                 CryptoWorkers.inPlace(crypto),
                 memory,
+                new LineAccount(),
                 seed,
                 incarnation,
                 keys,

@@ -28,8 +28,11 @@ final class SlotRotation {
     /** Streams give up on a slot that has been in doubt for so long. It is time enough to replace all of its tunnels. */
     private static final long PATIENCE_MILLIS = 15_000;
 
-    /** The same while memory for messages is short, so that those for a dead slot keep none from the live ones. */
+    /** The same while their messages keep another stream from sending anything. */
     private static final long SHORT_PATIENCE_MILLIS = 1_000;
+
+    /** A stream that takes turns with others for the memory waits less, since a live slot's receipts keep freeing some. */
+    private static final long STARVED_MILLIS = 2_000;
 
     /** A doubt ends when no stream has tried its slot for so long, since the slot may have come back unheard. */
     private static final long UNTRIED_MILLIS = 5_000;
@@ -117,9 +120,8 @@ final class SlotRotation {
         }
     }
 
-    boolean givesUpOn(int slot, MemoryBudget<?> sending, long now) {
-        return doubtedSince[slot]
-                <= now - (sending.hasRoom(MemoryBudget.BASE_LIMIT) ? PATIENCE_MILLIS : SHORT_PATIENCE_MILLIS);
+    boolean givesUpOn(int slot, long starvedMillis, long now) {
+        return doubtedSince[slot] <= now - (starvedMillis < STARVED_MILLIS ? PATIENCE_MILLIS : SHORT_PATIENCE_MILLIS);
     }
 
     /** Whether a stream may send to that slot until its next check. In doubt, two at a time try for all (a circuit breaker). */

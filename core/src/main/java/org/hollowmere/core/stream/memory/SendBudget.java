@@ -1,8 +1,8 @@
 package org.hollowmere.core.stream.memory;
 
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
-import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.wire.MessageFrame;
@@ -27,9 +27,15 @@ public final class SendBudget {
     private final LinkedHashSet<Occupant> lightWaiting = new LinkedHashSet<>(2);
 
     private final LinkedHashSet<Occupant> othersWaiting = new LinkedHashSet<>(2);
+
+    /** Since when each has waited that has no message under way at all. The longest first. */
+    private final LinkedHashMap<Occupant, Long> starved = new LinkedHashMap<>(0);
+
+    private final Timers timers;
     private final Timer roomCheck;
 
     public SendBudget(Timers timers, FairPool<Occupant> pool) {
+        this.timers = timers;
         this.memory = new MemoryBudget<>(pool);
         this.roomCheck = timers.timer(this::offerRoom);
     }
@@ -38,7 +44,7 @@ public final class SendBudget {
         return memory;
     }
 
-    public boolean isLight(Address peer) {
+    public boolean isLight(Object peer) {
         return memory.heldBy(peer) < LIGHT_PEER_BYTES;
     }
 
@@ -47,7 +53,18 @@ public final class SendBudget {
         if (!roomCheck.isSet()) roomCheck.after(ROOM_CHECK_MILLIS);
     }
 
+    public void setStarved(Occupant stream, boolean isStarved) {
+        if (isStarved) starved.putIfAbsent(stream, timers.now());
+        else if (!starved.isEmpty()) starved.remove(stream);
+    }
+
+    /** The longest that a stream has now been unable to send anything, for want of this memory. */
+    public long starvedMillis() {
+        return starved.isEmpty() ? 0 : timers.now() - starved.firstEntry().getValue();
+    }
+
     public void onEnded(Occupant stream) {
+        starved.remove(stream);
         lightWaiting.remove(stream);
         othersWaiting.remove(stream);
     }

@@ -71,8 +71,7 @@ public final class Admission {
 
     /** One stream's dealings with admission. */
     public final class Account {
-        private final Address peer;
-
+        private final PeerKey peer;
         private final Runnable offerRoom;
         private final Runnable refuse;
         private Lane lane = Lane.CONVERSATIONS;
@@ -90,7 +89,10 @@ public final class Admission {
 
         private boolean askedAgain;
 
-        private Account(Address peer, boolean started, Runnable offerRoom, Runnable refuse) {
+        /** Held while the stream has a message on its way. */
+        private @Nullable PeerFlow held;
+
+        private Account(PeerKey peer, boolean started, Runnable offerRoom, Runnable refuse) {
             this.peer = peer;
             this.started = started;
             this.offerRoom = offerRoom;
@@ -118,7 +120,7 @@ public final class Admission {
 
         public void onAccepted(int messageBytes) {
             heldSince = Timers.NEVER;
-            if (equals(nextTransfer)) nextTransferUntil = Long.MIN_VALUE;
+            leaveTurns();
             if (isPage(messageBytes)) pages.add(messageBytes, timers.now());
             boolean isShort = messageBytes <= SendScheduler.QUANTUM;
             if (isShort) scheduler.onShortMessage(messageBytes);
@@ -129,7 +131,7 @@ public final class Admission {
 
         private void start(boolean withinReservation) {
             started = true;
-            hadTurn = starvation.onStarted(peer);
+            hadTurn = starvation.onStarted(peer.address());
             if (!hadTurn) startedAt = timers.now();
             hadTurn |= withinReservation;
         }
@@ -147,7 +149,7 @@ public final class Admission {
 
         /** Whether the application keeps asking for its peer. */
         public boolean isRetried() {
-            return hadTurn || starvation.isRetried(peer);
+            return hadTurn || starvation.isRetried(peer.address());
         }
 
         /** The lane of the stream's next fragment, which is of a message of that size. */
@@ -164,15 +166,23 @@ public final class Admission {
             if (conversations.inTransit() == 0) arrivedAt = timers.now();
             boolean moved = next.inTransit() != part.inTransit();
             backlog(lane).remove(peer, part);
-            allowances.onOldest(peer, part.since(), next.since());
+            if (lane == Lane.TRANSFERS) line.count(part, -1);
+            boolean isUnderWay = next.inTransit() > 0 || next.since() != Timers.NEVER;
+            if (held == null && isUnderWay) held = scheduler.flows().hold(peer);
+            if (held != null) held.allowance.onOldest(part.since(), next.since());
             unsent = unsentBytes;
             // What is all in flight stays in the lane that it went by.
             if (unsent > 0) lane = laneFor(messageBytes);
             part = next;
             backlog(lane).add(peer, part);
+            if (lane == Lane.TRANSFERS) line.count(part, 1);
             scheduler.setTransferring(transfers.inTransit() > 0);
-            if (moved) allowances.onChange(peer, costTo(peer), arrived);
             if (moved && mayGoOn && lane == Lane.CONVERSATIONS) talking.put(peer, this);
+            if (held == null) return;
+            if (moved) held.allowance.onChange(costTo(peer), arrived);
+            if (isUnderWay) return;
+            scheduler.flows().release(peer, held);
+            held = null;
         }
 
         /** One of the peer's several routers has answered, and the stream goes on under another account. */
@@ -184,28 +194,54 @@ public final class Admission {
         public void close() {
             update(0, 0, Backlog.Part.NONE, 0);
             waiting.remove(this);
-            if (equals(nextTransfer)) nextTransfer = null;
+            leaveTurns();
+            PeerFlow flow = flow();
+            if (flow != null) flow.allowance.onClosed(this);
             onLastMessage();
+        }
+
+        private void leaveTurns() {
+            nextTransfer.leave(this);
+            line.turn.leave(this);
+        }
+
+        /** Null if nothing has lately been sent to the peer. */
+        private @Nullable PeerFlow flow() {
+            return held == null ? scheduler.flows().find(peer) : held;
         }
 
         private @Nullable Bottleneck obstacleToConversation(int messageBytes) {
             int forPeer = conversations.inTransitTo(peer);
             int beyondATurn = Math.max(0, messageBytes - SendScheduler.QUANTUM);
-            if (!started && beyondATurn == 0 && starvation.hasTurn(peer, forPeer > 0)) return null;
+            if (!started && beyondATurn == 0 && starvation.hasTurn(peer.address(), forPeer > 0)) return null;
             if (isShutOut()) return Bottleneck.RELAYS;
-            double toPeer = scheduler.bytesPerSecondTo(peer);
-            if (!fits(forPeer, toPeer, AHEAD_MILLIS) || !fits(part.inTransit(), toPeer, WAIT_FOR_PEER_MILLIS)) {
-                return Bottleneck.PEER;
-            }
-            long ahead = conversations.costTo(peer);
-            if (wouldPassALateOne(ahead) || !allowances.admits(peer, ahead, messageBytes)) return Bottleneck.PEER;
+            PeerFlow flow = flow();
+            if (flow != null && !takesConversation(flow, forPeer, messageBytes)) return Bottleneck.PEER;
             if (beyondATurn == 0 && isReservationFree()) return null;
             return fitsOwnTunnels(forPeer, beyondATurn) ? null : scheduler.ownBottleneck();
         }
 
+        private boolean takesConversation(PeerFlow flow, int forPeer, int messageBytes) {
+            double toPeer = flow.bytesPerSecond();
+            long ahead = conversations.costTo(peer);
+            return fits(forPeer, toPeer, AHEAD_MILLIS)
+                    && fits(part.inTransit(), toPeer, WAIT_FOR_PEER_MILLIS)
+                    && !wouldPassALateOne(flow, ahead)
+                    && flow.allowance.admits(ahead, messageBytes, scheduler.firstBytesToPeer());
+        }
+
+        private boolean takesTransfer(PeerFlow flow, long deadline, int messageBytes) {
+            double toPeer = flow.bytesPerSecond();
+            long ahead = costTo(peer);
+            return fits(unsent, toPeer, AHEAD_MILLIS)
+                    && fitsBefore(deadline, transfers.inTransitTo(peer), messageBytes, toPeer)
+                    && !wouldPassALateOne(flow, ahead)
+                    && flow.allowance.admitsInTurn(ahead, messageBytes, scheduler.firstBytesToPeer(), this);
+        }
+
         /** Unless the peer's gateways report a queue, an old message has more likely been lost or refused. */
-        private boolean wouldPassALateOne(long ahead) {
-            return allowances.isAnotherLate(peer, ahead, part.since()) && scheduler.areQueuesReportedAt(peer);
+        private boolean wouldPassALateOne(PeerFlow flow, long ahead) {
+            return flow.allowance.isAnotherLate(ahead, part.since()) && flow.window.isReported();
         }
 
         private boolean isShutOut() {
@@ -242,7 +278,7 @@ public final class Admission {
         private boolean mayStart(double bytesPerSecond) {
             if (scheduler.areLookupsQueuing()) return false;
             if (isSilent() && timers.now() < startedAt + PAUSE_MILLIS) return false;
-            if (starvation.isUnanswered(peer) && conversations.inTransitTo(peer) > 0) return false;
+            if (starvation.isUnanswered(peer.address()) && conversations.inTransitTo(peer) > 0) return false;
             int others = talking.size() - (talking.has(peer) ? 1 : 0);
             return others * CONVERSATION_PER_SECOND < bytesPerSecond;
         }
@@ -250,27 +286,30 @@ public final class Admission {
         private @Nullable Bottleneck obstacleToTransfer(int messageBytes) {
             if (isShutOut()) return Bottleneck.RELAYS;
             long deadline = timers.now() + OutcomeDeadline.HAND_OVER_WITHIN_MILLIS;
-            double toPeer = scheduler.bytesPerSecondTo(peer);
-            if (!fits(unsent, toPeer, AHEAD_MILLIS)
-                    || !fitsBefore(deadline, transfers.inTransitTo(peer), messageBytes, toPeer)) return Bottleneck.PEER;
-            if (wouldPassALateOne(costTo(peer))) return Bottleneck.PEER;
-            long placeKeptUntil = timers.now() + AHEAD_MILLIS / 2;
-            if (!allowances.admitsInTurn(peer, costTo(peer), messageBytes, this, placeKeptUntil))
-                return Bottleneck.PEER;
+            PeerFlow flow = flow();
+            if (flow != null && !takesTransfer(flow, deadline, messageBytes)) return Bottleneck.PEER;
             if (startsInACrowd() && transfers.inTransit() > 0) return scheduler.ownBottleneck();
             double rate = Math.min(scheduler.bytesPerSecond(Lane.TRANSFERS), scheduler.mostPerSecond());
             // Once accepted, it would catch up at the cost of conversations.
             if (scheduler.doQueuesPersist() && !isTrial()) rate = Math.min(rate, scheduler.provenForTransfers());
-            boolean isOthersTurn = timers.now() < nextTransferUntil && !equals(nextTransfer);
-            if (isOthersTurn || !fits(unsent, rate, AHEAD_MILLIS)) return scheduler.ownBottleneck();
+            if (nextTransfer.isAnothers(this, timers.now()) || !fits(unsent, rate, AHEAD_MILLIS))
+                return scheduler.ownBottleneck();
             // A message that would be alone finds out what an idle line carries.
             double known = transfers.queued() == 0 ? rate : Math.min(rate, scheduler.knownPerSecond(Lane.TRANSFERS));
-            if (fitsBefore(transfers.firstDeadline(deadline), transfers.competing(), messageBytes, known)) return null;
-            if (unsent == 0 && fitsBefore(deadline, 0, messageBytes, rate)) {
-                nextTransfer = this;
-                nextTransferUntil = placeKeptUntil;
-            }
+            if (fitsBefore(transfers.firstDeadline(deadline), transfers.competing(), messageBytes, known))
+                return fitsBesideOtherDestinations(deadline, messageBytes) ? null : Bottleneck.LINE;
+            if (unsent == 0 && fitsBefore(deadline, 0, messageBytes, rate)) nextTransfer.take(this, timers.now());
             return scheduler.ownBottleneck();
+        }
+
+        /** Only the line's own rate counts here. What else slows the others' transfers is no concern of ours, and must not show. */
+        private boolean fitsBesideOtherDestinations(long deadline, int messageBytes) {
+            if (line.turn.isAnothers(this, timers.now())) return false;
+            if (line.competing() == transfers.competing()) return true;
+            if (fitsBefore(line.firstDeadline(deadline), line.competing(), messageBytes, scheduler.linePerSecond()))
+                return true;
+            if (unsent == 0) line.turn.take(this, timers.now());
+            return false;
         }
 
         /** What is queued counts twice. That keeps a full queue far from its deadline, and leaves a lone message all of its time. */
@@ -283,22 +322,21 @@ public final class Admission {
     private final Timers timers;
     private final SendScheduler scheduler;
     private final StarvationGuard starvation;
-    private final PeerAllowances allowances;
+    private final LineAccount line;
     private final Timer review;
     private final Backlog conversations = new Backlog();
     private final Backlog transfers = new Backlog();
 
     /** The peers with which a conversation is going on, and the stream that spoke last. */
-    private final ExpiringMap<Address, Account> talking;
+    private final ExpiringMap<PeerKey, Account> talking;
 
     private final RateMeter pages = new RateMeter(TRANSFER_SPAN_MILLIS);
     private final RateMeter datagramsAmongQueues = new RateMeter(PAUSE_MILLIS);
     private final LinkedHashSet<Account> waiting = new LinkedHashSet<>(2);
 
-    /** It would fit an empty queue, so the others let that drain. Or shorter ones could keep it waiting for ever. */
-    private @Nullable Account nextTransfer;
+    /** For a transfer that would fit this destination's queue if that were empty. */
+    private final Turn nextTransfer = new Turn();
 
-    private long nextTransferUntil = Long.MIN_VALUE;
     private long startedAt = Long.MIN_VALUE;
     private long newcomerUntil;
     private boolean sawBusyLine;
@@ -311,13 +349,13 @@ public final class Admission {
     /** When something last arrived, or nothing had to. */
     private long arrivedAt;
 
-    public Admission(Timers timers, SendScheduler scheduler) {
+    public Admission(Timers timers, SendScheduler scheduler, LineAccount line) {
         this.timers = timers;
         this.scheduler = scheduler;
         this.manyPagesAt = timers.now();
         this.newcomerUntil = timers.now() + TRANSFER_SPAN_MILLIS;
         this.starvation = new StarvationGuard(timers);
-        this.allowances = new PeerAllowances(timers, scheduler::firstBytesToPeer);
+        this.line = line;
         this.talking = new ExpiringMap<>(timers, PAUSE_MILLIS, SendScheduler.MAX_PEERS);
         this.review = timers.timer(this::review);
     }
@@ -329,8 +367,8 @@ public final class Admission {
      * @param offerRoom makes the stream ask again, if it still wants room
      * @param refuse ends a new stream that has waited too long
      */
-    public Account open(Address peer, boolean accepted, Runnable offerRoom, Runnable refuse) {
-        if (!accepted) starvation.onRequested(peer);
+    public Account open(PeerKey peer, boolean accepted, Runnable offerRoom, Runnable refuse) {
+        if (!accepted) starvation.onRequested(peer.address());
         return new Account(peer, accepted, offerRoom, refuse);
     }
 
@@ -410,7 +448,7 @@ public final class Admission {
         return messageBytes > SendScheduler.QUANTUM && messageBytes <= TRANSFER_BYTES;
     }
 
-    private long costTo(Address peer) {
+    private long costTo(PeerKey peer) {
         return conversations.costTo(peer) + transfers.costTo(peer);
     }
 
@@ -426,7 +464,7 @@ public final class Admission {
         boolean drains =
                 waiting.stream().allMatch(account -> account.waitingSince > timers.now() - REFUSE_AFTER_MILLIS / 2);
         var inOrder = new ArrayList<>(drains ? waiting : waiting.reversed());
-        Map<Address, Long> byPeer = waiting.stream().collect(groupingBy(account -> account.peer, counting()));
+        Map<PeerKey, Long> byPeer = waiting.stream().collect(groupingBy(account -> account.peer, counting()));
         inOrder.sort(Comparator.comparingLong(account -> byPeer.getOrDefault(account.peer, 0L)));
         Slices.visit(timers, inOrder, this::review);
     }

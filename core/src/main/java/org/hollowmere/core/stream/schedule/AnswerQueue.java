@@ -3,11 +3,10 @@ package org.hollowmere.core.stream.schedule;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
-import org.hollowmere.core.crypto.Address;
 
 /** Streams that wait to send one short thing, such as an ACK. Peers take turns, however many streams each has. */
 final class AnswerQueue {
-    private final LinkedHashMap<Address, SequencedSet<Sender>> byPeer = new LinkedHashMap<>(2);
+    private final LinkedHashMap<PeerKey, SequencedSet<Sender>> byPeer = new LinkedHashMap<>(2);
 
     boolean isEmpty() {
         return byPeer.isEmpty();
@@ -43,7 +42,7 @@ final class AnswerQueue {
         if (streams != null && streams.remove(stream) && streams.isEmpty()) byPeer.remove(stream.peer());
     }
 
-    private SequencedSet<Sender> streamsTo(Address peer) {
+    private SequencedSet<Sender> streamsTo(PeerKey peer) {
         return byPeer.computeIfAbsent(peer, _ -> new LinkedHashSet<>(2));
     }
 }

@@ -3,7 +3,6 @@ package org.hollowmere.core.stream.schedule;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,12 @@ public final class Backlog {
             return inTransit == 0 ? 0 : inTransit + (opening ? OPENING_COST : CellFormat.MAX_DATAGRAM);
         }
 
-        /** The same if nothing is sent twice. A rate is measured by this, or new streams would make their path seem faster. */
+        /** What it has yet to get through our own tunnels, if it waits for them. */
+        int competing() {
+            return queued == 0 || inTransit == 0 ? 0 : Math.max(queued, inTransit);
+        }
+
+        /** Like the cost, but as if nothing were sent twice. A rate is measured by this, or new streams would make their path seem faster. */
         int bytes() {
             return inTransit == 0 ? 0 : inTransit + CellFormat.MAX_DATAGRAM;
         }
@@ -35,19 +39,19 @@ public final class Backlog {
 
     private static final int OPENING_COST = 8 * CellFormat.MAX_DATAGRAM;
 
-    private final Map<Address, Integer> inTransitByPeer = new HashMap<>(2);
-    private final Map<Address, Integer> costByPeer = new HashMap<>(2);
-    private final Map<Address, Integer> queuedByPeer = new HashMap<>(2);
+    private final Map<PeerKey, Integer> inTransitByPeer = new HashMap<>(2);
+    private final Map<PeerKey, Integer> costByPeer = new HashMap<>(2);
+    private final Map<PeerKey, Integer> queuedByPeer = new HashMap<>(2);
     private final TreeMap<Long, Integer> deadlines = new TreeMap<>();
     private long inTransit;
     private long queued;
     private long competing;
 
-    void add(Address peer, Part part) {
+    void add(PeerKey peer, Part part) {
         count(peer, part, 1);
     }
 
-    void remove(Address peer, Part part) {
+    void remove(PeerKey peer, Part part) {
         count(peer, part, -1);
         assert inTransit >= 0 && queued >= 0;
     }
@@ -56,11 +60,11 @@ public final class Backlog {
         return inTransit;
     }
 
-    int inTransitTo(Address peer) {
+    int inTransitTo(PeerKey peer) {
         return inTransitByPeer.getOrDefault(peer, 0);
     }
 
-    long costTo(Address peer) {
+    long costTo(PeerKey peer) {
         return costByPeer.getOrDefault(peer, 0);
     }
 
@@ -86,14 +90,14 @@ public final class Backlog {
         return deadlines.isEmpty() ? other : Math.min(other, deadlines.firstKey());
     }
 
-    private void count(Address peer, Part part, int sign) {
+    private void count(PeerKey peer, Part part, int sign) {
         if (part.inTransit == 0) return;
         inTransit += (long) sign * part.inTransit;
         inTransitByPeer.merge(peer, sign * part.inTransit, Backlog::sumUnlessZero);
         costByPeer.merge(peer, sign * part.cost(), Backlog::sumUnlessZero);
         if (part.queued == 0) return;
         queued += (long) sign * part.queued;
-        competing += (long) sign * Math.max(part.queued, part.inTransit);
+        competing += (long) sign * part.competing();
         queuedByPeer.merge(peer, sign * part.queued, Backlog::sumUnlessZero);
         deadlines.merge(part.deadline, sign, Backlog::sumUnlessZero);
     }

@@ -16,7 +16,7 @@ import org.hollowmere.core.tunnel.client.Lane;
 import org.hollowmere.core.tunnel.client.Tunnel;
 import org.jspecify.annotations.Nullable;
 
-/** What a destination's streams to one address share, as in RFC 3124: their turns, their windows and their retries. */
+/** What a destination's streams to one peer share, as in RFC 3124: their allowance, their turns, their windows and their retries. */
 public final class PeerFlow {
 
     /** The lease of a window that has been idle for so long is probably no longer used. */
@@ -51,6 +51,10 @@ public final class PeerFlow {
 
     public final RetryQueue retries;
     public final DeliveryWindow window;
+    final PeerAllowance allowance;
+
+    /** Counted by {@link PeerFlows}. */
+    int holders;
 
     private final Timers timers;
     private final StreamRtt roundTrips;
@@ -67,9 +71,10 @@ public final class PeerFlow {
     private long restUntil = Long.MIN_VALUE;
     private long overflowedAt = Long.MIN_VALUE;
 
-    PeerFlow(Timers timers, StreamRtt roundTrips, Consumer<ReadyQueue> onSendable) {
+    PeerFlow(Timers timers, StreamRtt roundTrips, PeerAllowance allowance, Consumer<ReadyQueue> onSendable) {
         this.timers = timers;
         this.roundTrips = roundTrips;
+        this.allowance = allowance;
         this.onSendable = onSendable;
         this.retries = new RetryQueue(timers);
         this.window = new DeliveryWindow(timers, this::onRoom);

@@ -1,6 +1,5 @@
 package org.hollowmere.core.stream.schedule;
 
-import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.tunnel.cell.Nack;
 
 /** A stream, as the {@link SendScheduler} sees it. Each method that sends does so once, and only if it may. */
@@ -15,7 +14,7 @@ public interface Sender {
         NO_ROOM_AT_PEER
     }
 
-    Address peer();
+    PeerKey peer();
 
     /** Sends a due ACK, probe or END, piggybacked on fragments if any may be sent. */
     Progress sendAnswer();

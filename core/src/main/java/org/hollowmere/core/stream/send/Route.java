@@ -24,6 +24,9 @@ final class Route {
     long lastArrival = Long.MIN_VALUE;
     long backoffUntil = Long.MIN_VALUE;
 
+    /** Whether the endpoint has said that it cannot reach the gateway, and nothing has arrived since. */
+    boolean isCutOff;
+
     private int highestArrived = -1;
     private int highestLongArrived = -1;
 
@@ -114,6 +117,7 @@ final class Route {
         arrivedInRun++;
         if (isLong) highestLongArrived = Math.max(highestLongArrived, counter);
         strikes = 0;
+        isCutOff = false;
         highestArrived = Math.max(highestArrived, counter);
         lastArrival = now;
     }

@@ -2,7 +2,7 @@ package org.hollowmere.core.tunnel.client;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.time.Timers;
@@ -18,7 +18,9 @@ final class BuildPriority {
     private record Waiting(TunnelPool pool, long since) {}
 
     private final Timers timers;
-    private final Map<DirectionalPool, Waiting> empty = new LinkedHashMap<>();
+
+    /** The newest last. */
+    private final SequencedMap<DirectionalPool, Waiting> empty = new LinkedHashMap<>();
 
     private final Set<DirectionalPool> outbound = new LinkedHashSet<>();
     private final RoomShortage shortage;
@@ -52,16 +54,22 @@ final class BuildPriority {
         return shortage.endsAt();
     }
 
+    /** A twin that nothing has used can wait, and so does not count. */
     void setEmpty(TunnelPool pool, DirectionalPool direction, boolean isEmpty) {
-        if (isEmpty) empty.putIfAbsent(direction, new Waiting(pool, timers.now()));
+        if (isEmpty && !pool.isUnusedTwin()) empty.putIfAbsent(direction, new Waiting(pool, timers.now()));
         else empty.remove(direction);
     }
 
-    /** Whether another pool is waiting for its first tunnel in some direction. A twin that nothing has used can wait. */
+    /** Whether another pool is waiting for its first tunnel in some direction. */
     boolean mustYield(TunnelPool pool) {
-        return empty.values().stream()
-                .anyMatch(other -> !other.pool.equals(pool)
-                        && !other.pool.isUnusedTwin()
-                        && timers.now() - other.since < PRIORITY_MILLIS);
+        for (Waiting other : empty.sequencedValues().reversed()) {
+            if (!other.pool.equals(pool)) return timers.now() - other.since < PRIORITY_MILLIS;
+        }
+        return false;
+    }
+
+    /** Whether two pools are, so that even they must yield to each other. */
+    boolean mustAllYield() {
+        return !empty.isEmpty() && mustYield(empty.lastEntry().getValue().pool);
     }
 }

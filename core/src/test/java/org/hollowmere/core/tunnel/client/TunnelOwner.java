@@ -25,11 +25,15 @@ import org.hollowmere.core.wire.WireWriter;
 /** One pool of tunnels through a network's relays, with no destination above it. */
 final class TunnelOwner extends Intruder implements Tunnels.Listener, TunnelObserver {
     final TunnelPool pool;
+    final List<RelayList.Entry> relays = new ArrayList<>();
     final List<Long> nacked = new ArrayList<>();
     /** The types of frame that it acts as if it had never received. */
     final Set<Integer> ignored = new HashSet<>();
     /** For each build that has timed out, or whose tunnel never answered. */
     final List<Long> millisToTimeOut = new ArrayList<>();
+
+    /** How often the list of relays has been read, which every try at a build does. */
+    int timesListed;
 
     private final Map<Integer, Long> startedAt = new HashMap<>();
     private final CircuitManager circuits;
@@ -37,12 +41,23 @@ final class TunnelOwner extends Intruder implements Tunnels.Listener, TunnelObse
     /** Returns once all four tunnels are in service. */
     TunnelOwner(VirtualNetwork network, int upKbit) {
         super(network, network.newSubnet(), upKbit);
-        List<RelayList.Entry> relays = network.relays.stream()
-                .map(relay -> new RelayList.Entry(relay.contact(), 8_000))
-                .toList();
-        circuits = new CircuitManager(env, Internet.PUBLIC, links, () -> relays, PathPolicy.LISTED);
+        network.relays.forEach(relay -> relays.add(new RelayList.Entry(relay.contact(), 8_000)));
+        circuits = new CircuitManager(
+                env,
+                Internet.PUBLIC,
+                links,
+                () -> {
+                    timesListed++;
+                    return relays;
+                },
+                PathPolicy.LISTED);
         pool = new TunnelPool(circuits.env(), circuits, () -> 100, this, this);
         network.runUntil(() -> pool.outbound().size() + pool.inbound().size() == TunnelPool.MIN_TUNNELS);
+    }
+
+    /** As for another destination on the same router. */
+    TunnelPool newPool() {
+        return new TunnelPool(env, circuits, () -> 100, new TunnelObserver() {}, this);
     }
 
     /** The whole sample. */

@@ -16,6 +16,7 @@ import org.hollowmere.core.garlic.PreKeys;
 import org.hollowmere.core.garlic.SessionManager;
 import org.hollowmere.core.stream.connection.Streams;
 import org.hollowmere.core.stream.memory.StreamMemory;
+import org.hollowmere.core.stream.schedule.LineAccount;
 import org.hollowmere.core.stream.wire.Cloves;
 import org.hollowmere.core.stream.wire.Renewal;
 import org.hollowmere.core.tunnel.cell.Lease;
@@ -49,6 +50,7 @@ public final class PlaceTarget extends Echo implements Target, Resolver, Session
             env,
             CryptoWorkers.inPlace(crypto),
             memory,
+            new LineAccount(),
             seed,
             1,
             keys,

@@ -15,6 +15,7 @@ import org.hollowmere.core.garlic.PreKeys;
 import org.hollowmere.core.garlic.SessionManager;
 import org.hollowmere.core.stream.connection.Streams;
 import org.hollowmere.core.stream.memory.StreamMemory;
+import org.hollowmere.core.stream.schedule.LineAccount;
 import org.hollowmere.core.stream.wire.Cloves;
 import org.hollowmere.core.stream.wire.Fragment;
 import org.hollowmere.core.stream.wire.MessageFrame;
@@ -39,6 +40,7 @@ public final class StreamTarget extends Echo implements Target, Resolver, Sessio
             new Environment(crypto, random, clock.timers, clock),
             CryptoWorkers.inPlace(crypto),
             new StreamMemory(clock.timers, MemoryPlan.SHIPPED),
+            new LineAccount(),
             seed,
             1,
             keys,
