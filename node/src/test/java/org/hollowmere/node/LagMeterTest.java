@@ -8,6 +8,18 @@ class LagMeterTest {
     private final LagMeter meter = new LagMeter(0);
 
     @Test
+    void itTellsHowMuchOfEachPeriodWasSpentInTurns() {
+        var busy = new LagMeter(0);
+        busy.onTurnEnded(300);
+        busy.onTurnEnded(600);
+        assertThat(busy.busyPercent(1_000)).isEqualTo(90);
+
+        busy.take(1_000);
+        busy.onTurnEnded(100);
+        assertThat(busy.busyPercent(2_000)).isEqualTo(10);
+    }
+
+    @Test
     void onePauseIsNotACpuShortage() {
         for (long now = 0; now < 800; now += 10) {
             assertThat(meter.sample(now, now)).isFalse();

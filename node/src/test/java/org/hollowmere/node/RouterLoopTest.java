@@ -87,6 +87,31 @@ class RouterLoopTest {
                 .isOne();
     }
 
+    /** Each packet takes at least 5 ms, and a turn may read for a fifth of a second. */
+    @Test
+    void aLoopThatStaysBehindReadsOnlyItsQuotaInEachTurn() throws Exception {
+        UdpSocket socket = UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        int backlog = 100;
+        var read = new AtomicInteger();
+        var readByTurn = new LinkedBlockingQueue<Integer>();
+        var loop = new CompletableFuture<RouterLoop>();
+        loop.complete(newLoop(socket, socket.address(), 200, (_, _, _) -> {
+            new CompletableFuture<>()
+                    .completeOnTimeout(true, 5, TimeUnit.MILLISECONDS)
+                    .join();
+            if (read.incrementAndGet() == 1) loop.join().after(0, () -> readByTurn.add(read.getAndSet(0)));
+        }));
+        try (var stranger = DatagramChannel.open()) {
+            for (int i = 0; i < backlog; i++) stranger.send(ByteBuffer.allocate(1), socket.address());
+            loop.join().start();
+
+            readByTurn.take();
+            assertThat(readByTurn.take()).isLessThanOrEqualTo(5);
+        } finally {
+            loop.join().stop();
+        }
+    }
+
     /** Neither callback would come, and the job's caller would wait for good in a process that looks well. */
     @Test
     void anErrorOnAWorkerEndsTheLoop() throws Exception {

@@ -18,7 +18,9 @@ class ShareControllerTest {
     private final Timers timers = new Timers(0);
     private final PreKeys keys = new PreKeys(new SodiumCrypto(), new SplittableRandom(Seeds.of(1)), timers, () -> {});
     private final ShareController controller =
-            new ShareController(timers, keys, () -> this.gatewaysFull, () -> this.congested, () -> this.ignored++);
+            new ShareController(timers, keys, () -> this.gatewaysFull, () -> this.congested, barring -> {
+                if (barring) this.ignored++;
+            });
     private final ArrayDeque<Integer> sharesOnTheirWay = new ArrayDeque<>(Collections.nCopies(3, PreKey.FULL_SHARE));
     private boolean congested;
     private boolean gatewaysFull;
@@ -64,6 +66,24 @@ class ShareControllerTest {
     void sendersThatIgnoreTheShareCannotCloseItAndAreAskedForWork() {
         for (int second = 0; second < 30; second++) second(1_000, true);
         assertThat(keys.current().share()).isEqualTo(PreKey.MIN_SHARE);
+        assertThat(ignored).isPositive();
+    }
+
+    @Test
+    void aCrowdThatKeepsToALimitIsAskedForNoWork() {
+        controller.limitTo(PreKey.MIN_SHARE);
+        for (int second = 0; second < 60; second++) second(2_000 * PreKey.MIN_SHARE / PreKey.FULL_SHARE, false);
+        assertThat(keys.current().share()).isEqualTo(PreKey.MIN_SHARE);
+        assertThat(ignored).isZero();
+
+        controller.limitTo(PreKey.FULL_SHARE);
+        assertThat(keys.current().share()).isEqualTo(PreKey.FULL_SHARE);
+    }
+
+    @Test
+    void butAFloodThatIgnoresItIs() {
+        controller.limitTo(PreKey.MIN_SHARE);
+        for (int second = 0; second < 20; second++) second(500, false);
         assertThat(ignored).isPositive();
     }
 

@@ -36,6 +36,9 @@ public final class PeerFlow {
 
     private static final long OVERFLOW_MEMORY_MILLIS = 10_000;
 
+    /** Longer than the pause before a retry, which brings the word again. */
+    private static final long BEHIND_MILLIS = RestartTimers.MAX_RESEND_DELAY + 2_000;
+
     private static final class Gateway {
         final CongestionWindow window;
         long usedAt;
@@ -69,6 +72,7 @@ public final class PeerFlow {
     private long arrivedAt = Long.MIN_VALUE;
     private long openedAt = Long.MIN_VALUE;
     private long restUntil = Long.MIN_VALUE;
+    private long behindUntil = Long.MIN_VALUE;
     private long overflowedAt = Long.MIN_VALUE;
 
     PeerFlow(Timers timers, StreamRtt roundTrips, PeerAllowance allowance, Consumer<ReadyQueue> onSendable) {
@@ -192,6 +196,16 @@ public final class PeerFlow {
         restUntil = Math.max(restUntil, timers.now() + Math.min(2 * (waitedMillis - LATE_MILLIS), MAX_REST_MILLIS));
         // Or all that has waited would be accepted at once.
         if (timers.now() < restUntil) for (Gateway gateway : gateways.values()) gateway.window.holdUntil(restUntil);
+    }
+
+    /** A gateway has passed on the peer's word that its thread cannot keep up. */
+    public void onBehind() {
+        behindUntil = timers.now() + BEHIND_MILLIS;
+    }
+
+    /** If so, an answer is more likely late than lost, and a copy would only add to the peer's work. */
+    public boolean isBehind() {
+        return timers.now() < behindUntil;
     }
 
     public void onOpened() {

@@ -11,5 +11,9 @@ public enum Nack {
     /** The gateway accepted the datagram, but has a standing queue. */
     DELAYED,
     /** The datagram is on its way, but a link ahead of it has stopped answering, perhaps only for a moment. */
-    STALLED
+    STALLED,
+    /** The gateway accepted the datagram, but the tunnel's owner has sent a {@link Waiver}. An answer may take seconds. */
+    OWNER_BEHIND,
+    /** The same, and the gateway had no room for the datagram. */
+    OWNER_FULL
 }

@@ -24,7 +24,9 @@ public record Notice(Kind kind, long target, long waitMillis) {
         /** The next hop out has stopped answering, perhaps only for a moment. */
         STALLED,
         TARGET_DELAYED,
-        TARGET_STALLED
+        TARGET_STALLED,
+        TARGET_OWNER_BEHIND,
+        TARGET_OWNER_FULL
     }
 
     public Notice(Kind kind) {
@@ -38,6 +40,8 @@ public record Notice(Kind kind, long target, long waitMillis) {
             case BUSY -> Kind.TARGET_BUSY;
             case DELAYED -> Kind.TARGET_DELAYED;
             case STALLED -> Kind.TARGET_STALLED;
+            case OWNER_BEHIND -> Kind.TARGET_OWNER_BEHIND;
+            case OWNER_FULL -> Kind.TARGET_OWNER_FULL;
         };
         return new Notice(kind, target, waitMillis);
     }
@@ -58,6 +62,8 @@ public record Notice(Kind kind, long target, long waitMillis) {
         return switch (kind) {
             case TARGET_DELAYED -> Nack.DELAYED;
             case TARGET_STALLED -> Nack.STALLED;
+            case TARGET_OWNER_BEHIND -> Nack.OWNER_BEHIND;
+            case TARGET_OWNER_FULL -> Nack.OWNER_FULL;
             default -> Nack.values()[kind.ordinal()];
         };
     }

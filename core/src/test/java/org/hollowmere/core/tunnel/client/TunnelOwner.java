@@ -27,6 +27,7 @@ final class TunnelOwner extends Intruder implements Tunnels.Listener, TunnelObse
     final TunnelPool pool;
     final List<RelayList.Entry> relays = new ArrayList<>();
     final List<Long> nacked = new ArrayList<>();
+    final List<Nack> nacks = new ArrayList<>();
     /** The types of frame that it acts as if it had never received. */
     final Set<Integer> ignored = new HashSet<>();
     /** For each build that has timed out, or whose tunnel never answered. */
@@ -101,6 +102,7 @@ final class TunnelOwner extends Intruder implements Tunnels.Listener, TunnelObse
     @Override
     public void onNack(long target, Nack nack, long waitMillis) {
         nacked.add(target);
+        nacks.add(nack);
     }
 
     @Override
