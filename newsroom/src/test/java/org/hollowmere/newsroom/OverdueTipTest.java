@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
@@ -156,13 +157,14 @@ class OverdueTipTest {
         assertThat(newsroom.visit(source).read().warnings()).contains(Text.of("source_unverified"));
     }
 
-    @Test
-    void soDoesABackupFromBeforeItsKeyWasMade() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {300, 600, 3000})
+    void soDoesABackupFromBeforeItsKeyWasMade(int days) throws Exception {
         Backup.write(ada, root.resolve("backup"));
         moveTo(77);
         newsroom.sync(ada);
         newsroom.send(source, "tip");
-        moveTo(300);
+        moveTo(days);
         Backup.restore(root.resolve("backup"), root.resolve("restored"));
         JournalistStore restored = newsroom.unlock(root.resolve("restored"));
 
@@ -172,17 +174,63 @@ class OverdueTipTest {
     }
 
     @Test
-    void aCheckThatFailsKeepsItsKeyButNotForEver() throws Exception {
+    void checksThatFailEveryWeekKeepItsKeyButNotForEver() throws Exception {
         Item tip = sendAndGet();
-        newsroom.network.services.clear();
-        Timeouts usual = newsroom.network.timeouts;
-        newsroom.network.timeouts = new Timeouts(usual.retry(), usual.retry(), usual.retry(), usual.outage());
-
-        for (int days : List.of(300, 410)) {
-            newsroom.network.daysAhead = days;
-            assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_no_hosts"));
-            assertThat(DeskKeys.open(ada, tip)).isEqualTo(days == 300);
+        for (int days = 4; days <= 410; days += 7) {
+            failToCheckOn(days);
+            if (days <= 390)
+                assertThat(DeskKeys.open(ada, tip)).as("day " + days).isTrue();
         }
+        assertThat(DeskKeys.open(ada, tip)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"410", "1 410", "1 410 411 900"})
+    void timeInWhichTheDeskWasClosedIsNotTimeInWhichItsChecksFailed(String days) throws Exception {
+        newsroom.send(source, "tip");
+        for (String day : days.split(" ", -1)) failToCheckOn(Integer.parseInt(day));
+
+        newsroom.sync(ada);
+        assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+    }
+
+    /** Forgetting the junk would make the desk take every letter of that date for a replay. */
+    @Test
+    void aCheckThatFailsDoesNotHideItBehindJunk() throws Exception {
+        sendJunk();
+        newsroom.sync(ada);
+        newsroom.send(source, "tip");
+        failToCheckOn(410);
+
+        newsroom.sync(ada);
+        assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+    }
+
+    @Test
+    void theFirstCheckAfterAnAbsenceKeepsItsKeyIfItReadsOnlyTwoHosts() throws Exception {
+        Item tip = sendAndGet();
+        moveTo(200);
+        newsroom.stop(3);
+        newsroom.sync(ada);
+        assertThat(DeskKeys.open(ada, tip)).isTrue();
+
+        for (int days = 207; days <= 290; days += 7) {
+            newsroom.network.daysAhead = days;
+            newsroom.sync(ada);
+        }
+        assertThat(DeskKeys.open(ada, tip)).isFalse();
+    }
+
+    @Test
+    void theDeskOfSomeoneWhoLeftLongAgoStillOpensItForANewcomer() throws Exception {
+        newsroom.send(source, "tip");
+        newsroom.admin.removeJournalist("Ada");
+        JournalistStore ben = newsroom.hire("Ben");
+        moveTo(410);
+        assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_not_in_roster"));
+
+        assertThat(newsroom.connect(ben).recover(ada)).isTrue();
+        assertThat(FakeNewsroom.texts(ben)).containsExactly("tip");
     }
 
     @Test
@@ -214,11 +262,7 @@ class OverdueTipTest {
     @Test
     void junkThatWasSealedToNobodyIsLetGoWhenItsRoomIsNeeded() throws Exception {
         moveTo(5);
-        HostGroup hosts = newsroom.dial();
-        var junk = new Letter(source.thread(), null, 0, 0, hosts.dayForWriting(), "junk", List.of(), null);
-        var nobody = new KeyDirectory(newsroom.admin.roster(), List.of());
-        Upload.store(
-                hosts, SealedLetter.tip(junk, source, nobody, false, new SecureRandom()), Upload.ProgressListener.NONE);
+        sendJunk();
         newsroom.sync(ada);
         moveTo(40);
         newsroom.sync(ada);
@@ -243,6 +287,25 @@ class OverdueTipTest {
         assertThat(newsroom.connect(ada).delete(List.of(source.thread().id()))).isTrue();
 
         for (int host = 1; host <= 3; host++) assertThat(newsroom.itemsAt(host)).isEmpty();
+    }
+
+    private void sendJunk() throws Exception {
+        HostGroup hosts = newsroom.dial();
+        var junk = new Letter(source.thread(), null, 0, 0, hosts.dayForWriting(), "junk", List.of(), null);
+        var nobody = new KeyDirectory(newsroom.admin.roster(), List.of());
+        Upload.store(
+                hosts, SealedLetter.tip(junk, source, nobody, false, new SecureRandom()), Upload.ProgressListener.NONE);
+    }
+
+    private void failToCheckOn(int daysAhead) {
+        var services = Map.copyOf(newsroom.network.services);
+        Timeouts usual = newsroom.network.timeouts;
+        newsroom.network.services.clear();
+        newsroom.network.timeouts = new Timeouts(usual.retry(), usual.retry(), usual.retry(), usual.outage());
+        newsroom.network.daysAhead = daysAhead;
+        assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_no_hosts"));
+        newsroom.network.timeouts = usual;
+        newsroom.network.services.putAll(services);
     }
 
     private Item sendAndGet() throws Exception {

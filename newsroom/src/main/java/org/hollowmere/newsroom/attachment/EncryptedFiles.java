@@ -17,6 +17,24 @@ import org.hollowmere.text.Text;
 
 /** A letter's files under one key, ready to be uploaded. Only their hashes are kept; each chunk is encrypted again to be sent. */
 public record EncryptedFiles(FilesLink link, Item item, JoinedFiles plaintext) {
+    private static final String TOO_SLOW = "upload_too_slow";
+
+    /** Uploads files, and then seals their letter. */
+    @FunctionalInterface
+    public interface Attempt<T> {
+        T run() throws Problem;
+    }
+
+    /** A laptop may sleep for days during an upload. The second attempt must then use a new key, which has a new date. */
+    public static <T> T retryIfOutdated(Attempt<T> first, Attempt<T> second) throws Problem {
+        try {
+            return first.run();
+        } catch (Problem e) {
+            if (!e.key().equals(TOO_SLOW)) throw e;
+            return second.run();
+        }
+    }
+
     public static EncryptedFiles encrypt(
             JoinedFiles files, FilesKey key, NewsroomId newsroom, Upload.ProgressListener listener) throws Problem {
         try {
@@ -54,6 +72,11 @@ public record EncryptedFiles(FilesLink link, Item item, JoinedFiles plaintext) {
         } catch (IOException e) {
             throw FileChanged.problemOf(e);
         }
+    }
+
+    /** Call this with the day of the letter that is about to be sealed, since any earlier step may have taken days. */
+    public void checkSuitsLetterOf(int day) throws Problem {
+        if (!link.key().suitsLetterOf(day)) throw Text.problem(TOO_SLOW);
     }
 
     /** At least one host has them when it returns. */

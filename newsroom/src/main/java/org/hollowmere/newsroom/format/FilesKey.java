@@ -21,6 +21,12 @@ import org.hollowmere.store.wire.Suite;
  * @param format that of the letter which links them
  */
 public record FilesKey(Seed secret, int day, int expires, long length, ItemFormat format) {
+    /** Hosts cannot see which files are a letter's, so they keep with it all that are this many days older at most. */
+    public static final int MAX_DAYS_BEFORE_LETTER = ResumeNote.LIFETIME_DAYS;
+
+    /** For a clock that was corrected at midnight. */
+    public static final int MAX_DAYS_AFTER_LETTER = 1;
+
     private static final int MIN_PADDED = 64 << 10;
 
     /** Where the content tag begins in the secret of a tip's files. */
@@ -56,6 +62,13 @@ public record FilesKey(Seed secret, int day, int expires, long length, ItemForma
 
     void write(WireWriter out) {
         out.bytes(secret.reveal()).u32(day).u32(expires).i64(length);
+    }
+
+    /** Whether hosts would keep these files with a letter of that day, and its readers would accept them. */
+    public boolean suitsLetterOf(int letterDay) {
+        return letterDay < expires
+                && letterDay - day <= MAX_DAYS_BEFORE_LETTER
+                && day - letterDay <= MAX_DAYS_AFTER_LETTER;
     }
 
     /** Padmé (Nikitin et al. 2019): shows about log log of the length in bits, and adds at most 3.2%. */

@@ -84,9 +84,9 @@ public record Letter(
                         != attachments.stream().mapToLong(Attachment::length).sum()) {
             throw new Malformed("the attachments do not add up");
         }
-        // No host would take the tombstone of such files. The day's slack is for a clock that was corrected at
-        // midnight.
-        if (files != null && files.key().day() - 1 > day) throw new Malformed("the files are dated after their letter");
+        // No host would take the tombstone of such files.
+        if (files != null && files.key().day() - FilesKey.MAX_DAYS_AFTER_LETTER > day)
+            throw new Malformed("the files are dated after their letter");
         return new Letter(thread, journalist, number, answers, day, text, attachments, files);
     }
 

@@ -9,11 +9,11 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.FetchMark;
+import org.hollowmere.newsroom.format.FilesKey;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.NewsroomId;
-import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.format.Tombstone;
@@ -139,7 +139,8 @@ public final class NewsroomPolicy implements Policy {
                 switch (item.header().kind()) {
                     case LETTER -> !givesWay(entry, 0, holdings) && !unfetched.isFetched(entry.id(), holdings);
                     case FILES ->
-                        !givesWay(entry, ResumeNote.LIFETIME_DAYS, holdings) && unfetched.mayLinkTo(item.header());
+                        !givesWay(entry, FilesKey.MAX_DAYS_BEFORE_LETTER, holdings)
+                                && unfetched.mayLinkTo(item.header());
                     case NOTE -> false;
                 };
             // It must last as long as another host may keep what it deletes.

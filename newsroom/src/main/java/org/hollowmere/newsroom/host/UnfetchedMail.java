@@ -8,9 +8,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import org.hollowmere.newsroom.format.FilesKey;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Journalist;
-import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.protocol.NewsroomRecord.Kind;
 import org.hollowmere.newsroom.protocol.Records;
@@ -61,10 +61,14 @@ final class UnfetchedMail {
         for (var days : List.of(expiries, counting)) days.merge(letter.day(), letter.expires(), Math::min);
     }
 
-    /** A host cannot see which files are a letter's, but they are dated at most a day after it, or as long before as a note lasts. */
+    /** A host cannot see which files are a letter's, so it goes by the days that writers keep to. */
     synchronized boolean mayLinkTo(Item.Header files) {
         return !isCounted()
-                || !expiries.subMap(files.day() - 1, true, files.day() + ResumeNote.LIFETIME_DAYS, true)
+                || !expiries.subMap(
+                                files.day() - FilesKey.MAX_DAYS_AFTER_LETTER,
+                                true,
+                                files.day() + FilesKey.MAX_DAYS_BEFORE_LETTER,
+                                true)
                         .isEmpty();
     }
 

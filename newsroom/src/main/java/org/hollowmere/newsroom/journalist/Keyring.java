@@ -73,6 +73,9 @@ final class Keyring {
         }
     }
 
+    /** How far back a backup makes keys. A new desk's chain begins in 1970, so there must be a limit. */
+    private static final int MAX_PAST_DAYS = 3660;
+
     private final Vault vault;
     private final StoredWarnings warnings;
     private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
@@ -141,11 +144,14 @@ final class Keyring {
     }
 
     synchronized void eraseExpired(int today) throws IOException {
-        for (Entry entry : List.copyOf(entries.values())) {
-            if (entry.eraseOn > today) continue;
-            vault.delete(Vault.Kind.PREKEY, entry.seed);
-            entries.remove(entry.week);
-        }
+        List<Entry> due = entries.values().stream()
+                .filter(entry -> entry.eraseOn <= today)
+                .toList();
+        if (!due.isEmpty())
+            vault.transaction(() -> {
+                for (Entry entry : due) vault.delete(Vault.Kind.PREKEY, entry.seed);
+            });
+        due.forEach(entry -> entries.remove(entry.week));
         for (Entry entry : List.copyOf(outranked)) {
             if (entries.containsKey(entry.week)) continue;
             vault.delete(Vault.Kind.OUTRANKED_PREKEY, entry.seed);
@@ -209,10 +215,10 @@ final class Keyring {
         return own != null && prekey.key().sameAs(own.key().publicKey());
     }
 
-    /** Also those of past weeks, which another copy may have published, if their letters could still be waiting. */
+    /** Also those of past weeks, which another copy may have published, since hosts keep a letter until it is fetched. */
     private void makeKeysBefore(int end, Roster roster, Today today) throws IOException {
         if (chain.week >= end) return;
-        int oldest = Days.week(today.earliest() - Roster.MAX_RETENTION_DAYS - Retention.MAX_OVERDUE_DAYS - 1);
+        int oldest = Days.week(today.earliest() - MAX_PAST_DAYS);
         var made = new ArrayList<Entry>();
         Chain step = chain;
         for (; step.week < end; step = step.next()) {

@@ -24,21 +24,22 @@ import org.hollowmere.text.Problem;
  * erases a key only once it knows that no letter for that key is waiting.
  */
 record Retention(JournalistStore desk, HostGroup hosts) {
-    /** Hosts that cannot be read must not keep a key alive for ever, so it is erased this long after its date in any case. */
+    /** Hosts that cannot be read must not keep a key alive for ever, so it is erased once a desk has tried for this long after its date. */
     static final int MAX_OVERDUE_DAYS = 365;
 
     /** @param fetched what is known of a fetch that began {@code then}, or of one that failed */
     void eraseAfter(Assurance fetched, Today then) throws Problem, IOException {
         // If a clock has gone back since, the check has just published keys for that earlier time.
         int day = Math.min(then.earliest(), hosts.today().earliest());
-        int delay = switch (fetched) {
-            case ALL -> 0;
+        CheckedWeeks checked = CheckedWeeks.add(desk.vault(), day);
+        int until = switch (fetched) {
+            case ALL -> day;
             // The third host may be the only honest one that has a letter.
-            case CONFIRMED -> Roster.MAX_RETENTION_DAYS;
-            default -> MAX_OVERDUE_DAYS;
+            case CONFIRMED -> checked.triedSince(day, Roster.MAX_RETENTION_DAYS);
+            default -> checked.triedSince(day, MAX_OVERDUE_DAYS);
         };
-        desk.keyring().eraseExpired(day - delay);
-        desk.inbox().seen().forgetExpired(day - delay, day - MAX_OVERDUE_DAYS);
+        desk.keyring().eraseExpired(until);
+        desk.inbox().seen().forgetExpired(until, Math.min(until, day - MAX_OVERDUE_DAYS));
     }
 
     /**
