@@ -58,3 +58,7 @@ Seeds 209 and 309 drew other histories, and showed an older fault. One of two ho
 
 At first a source read nothing from one host, and so numbered their next tip from zero, which puts it first on a desk. They now read their own tips from one that serves.
 Seed 84 then showed three tips counted as six: a fetch that had fewer than two hosts read again, and a host that had just returned listed the same items. A fetch now passes each on once.
+
+## Taken back for tips
+
+A tip is [no longer sealed on one host's word](../bugs/tip-sealed-on-one-hosts-word.md). The rest stands.

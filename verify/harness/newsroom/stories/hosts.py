@@ -31,15 +31,13 @@ async def two_hosts_one_down_one_restarted(room: Room) -> None:
         room.send("u", options=["--send-unchecked"]),
     )
     room.claim("T13", warned(listing) and warned(visit), "a restarted host is not believed alone", listing, visit)
-    nothing = refused.code and refused.says("nothing was sent", "Nothing was sent")
-    room.claim("T57", nothing, "without consent nothing is sealed on a restarted host's word", refused)
-    told = not agreed.code and agreed.says("cannot check") and agreed.rows[-1]["state"] == "one_disk"
-    room.claim("T20", told, "with consent it is sent, after a warning, and said to be on one disk", agreed)
+    nothing = all(tip.code and tip.says("nothing was sent", "Nothing was sent") for tip in (refused, agreed))
+    room.claim("T57", nothing, "nothing is sealed on a restarted host's word, even with consent", refused, agreed)
     two.start()
     await room.settled()
     inbox = await room.inbox("Ada")
     room.claim("T1", whole(inbox, before), "the earlier tip arrives once both are back", inbox)
-    room.claim("T20", whole(inbox, agreed) and not inbox.row(refused.msg), "so does the provisional one, alone", inbox)
+    room.claim("T57", not inbox.row(agreed.msg) and not inbox.row(refused.msg), "the refused ones do not", inbox)
 
 
 @story("hosts")

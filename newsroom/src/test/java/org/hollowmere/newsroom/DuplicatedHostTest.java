@@ -34,7 +34,7 @@ class DuplicatedHostTest {
             NewsroomHost duplicate = startDuplicate(newsroom);
             newsroom.awaitState(1, Standing.State.OUSTED);
             assertThatThrownBy(() -> visit.send("during", List.of(), Upload.ProgressListener.NONE))
-                    .hasMessageStartingWith(Text.of("problem_unchecked_roster"));
+                    .hasMessageStartingWith(Text.of("problem_lone_roster"));
             Polling.await(
                     "it says why", () -> newsroom.host(1).warnings().toString().contains("Another machine"));
 

@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +10,7 @@ import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.testing.Disks;
 import org.hollowmere.text.Problem;
+import org.hollowmere.text.Text;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,7 +35,6 @@ class FewHostsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/tip-sealed-on-one-hosts-word.md", withExceptions = AssertionError.class)
     void noTipIsSealedToAJournalistWhoseRemovalWasConfirmed(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
@@ -47,6 +48,38 @@ class FewHostsTest {
             Disks.copy(root.resolve("old"), newsroom.disk(2));
             newsroom.start(2);
             newsroom.awaitState(2, Standing.State.CATCHING_UP);
+
+            assertThatThrownBy(() -> sendWithConsent(newsroom)).hasMessageStartingWith(Text.of("problem_lone_roster"));
+            assertThat(newsroom.itemsAt(2)).isEmpty();
+
+            newsroom.start(1);
+            newsroom.awaitCaughtUp();
+            assertThat(sendWithConsent(newsroom).readers()).containsExactly("Ada");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/two-old-disks-name-a-removed-journalist.md",
+            withExceptions = AssertionError.class)
+    void norIfTwoHostsOfThreeHaveDisksFromBefore(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
+            newsroom.awaitCaughtUp();
+            for (int host = 1; host <= 2; host++) {
+                newsroom.stop(host);
+                Disks.copy(newsroom.disk(host), root.resolve("old-" + host));
+                newsroom.start(host);
+                newsroom.awaitCaughtUp();
+            }
+            newsroom.admin.removeJournalist("Ben");
+            newsroom.publish();
+            for (int host = 1; host <= 3; host++) newsroom.stop(host);
+            for (int host = 1; host <= 2; host++) {
+                Disks.copy(root.resolve("old-" + host), newsroom.disk(host));
+                newsroom.start(host);
+            }
+            for (int host = 1; host <= 2; host++) newsroom.awaitState(host, Standing.State.CATCHING_UP);
 
             assertThat(sendWithConsent(newsroom).readers()).containsExactly("Ada");
         }

@@ -150,6 +150,7 @@ class HostFaultsTest {
             Disks.copy(root.resolve("old"), newsroom.disk(2));
             newsroom.network.tap = (_, _, _) -> {};
             newsroom.start(2);
+            newsroom.awaitState(2, Standing.State.CATCHING_UP);
 
             assertThat(FakeNewsroom.isConfirmed(() -> visit.send("tip", List.of(), Upload.ProgressListener.NONE)))
                     .isFalse();

@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.hollowmere.attachment.Attachment;
+import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.rpc.Upload;
@@ -23,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** While one of two hosts is down, tips still travel. Nothing rests on the other's roster unless a source has agreed to it. */
+/** While one of two hosts is down, desks still fetch tips. Nothing is sealed on the other's word, whatever a source agrees to. */
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
 class OneHostTest {
@@ -43,19 +46,38 @@ class OneHostTest {
     }
 
     @Test
-    void aSourceWhoAgreesCanWriteAndADeskReadsIt() throws Exception {
+    void aSourceWhoAgreesCannotWriteButADeskReadsWhatIsThere() throws Exception {
+        newsroom.send(source, "earlier");
         newsroom.stop(2);
         SourceSession visit = newsroom.visitWithoutReading(source);
-        assertThat(visit.rosterWarning()).contains(Text.of("source_one_roster"));
-        assertThat(visit.needsConsent()).isTrue();
-        visit.allowProvisional(true);
+        assertThat(visit.rosterWarning()).contains(Text.of("source_lone_roster"));
+        assertThat(visit.needsConsent()).isFalse();
 
-        SourceSession.Sent sent = visit.send("tip", List.of(), Upload.ProgressListener.NONE);
+        assertRefusedThoughAgreed(visit, "tip");
 
-        assertThat(sent.state()).isEqualTo("one_disk");
-        assertThat(sent.readers()).containsExactly("Ada");
-        assertThat(sent.describe()).contains(Text.of("sent_provisional"));
         assertThat(newsroom.sync(ada)).contains(Text.of("warning_incomplete"));
+        assertThat(FakeNewsroom.texts(ada)).containsExactly("earlier");
+    }
+
+    @Test
+    void norIsATipSealedIfTheSecondHostGoesDuringItsUpload() throws Exception {
+        SourceSession visit = newsroom.visit(source);
+        visit.allowProvisional(true);
+        List<Attachment> file = List.of(InMemory.random("a", 1000));
+        var second = newsroom.key(2).address();
+        var isUploading = new AtomicBoolean();
+        newsroom.network.tap = (_, to, request) -> {
+            if (newsroom.parse(request) instanceof Request.PutChunk) isUploading.set(true);
+            if (isUploading.get() && to.equals(second)) throw new IOException("cut");
+        };
+        assertThatThrownBy(() -> visit.send("tip", file, Upload.ProgressListener.NONE))
+                .hasMessageStartingWith(Text.of("problem_lone_roster"));
+
+        Wire.heal(newsroom);
+        newsroom.awaitCaughtUp();
+        assertThat(visit.send("tip", file, Upload.ProgressListener.NONE).isConfirmed())
+                .isTrue();
+        newsroom.sync(ada);
         assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
     }
 
@@ -71,7 +93,7 @@ class OneHostTest {
         newsroom.awaitState(2, Standing.State.CATCHING_UP);
 
         assertThatThrownBy(() -> visit.send("tip", List.of(), Upload.ProgressListener.NONE))
-                .hasMessage(Text.problem("unchecked_roster").getMessage());
+                .hasMessageStartingWith(Text.of("problem_new_warning", Text.of("source_one_roster")));
     }
 
     @Test
@@ -80,6 +102,11 @@ class OneHostTest {
         visit.allowProvisional(true);
         assertThat(visit.rosterWarning()).isEmpty();
         newsroom.stop(2);
+        newsroom.network.tap = (_, _, request) -> {
+            if (newsroom.parse(request) instanceof Request.Compare) throw new IOException("cut");
+        };
+        newsroom.start(2);
+        newsroom.awaitState(2, Standing.State.CATCHING_UP);
         var shown = new ArrayList<String>();
 
         visit.send("tip", List.of(), Upload.ProgressListener.NONE, new SourceSession.Dialog() {
@@ -94,7 +121,7 @@ class OneHostTest {
             }
         });
 
-        assertThat(shown).containsExactly(Text.of("source_one_roster"), "one_disk");
+        assertThat(shown).containsExactly(Text.of("source_one_roster"), "two_disks");
     }
 
     @Test
@@ -131,11 +158,11 @@ class OneHostTest {
         SourceThread thread = visit.read();
         assertThat(thread.replies()).isEmpty();
         assertThat(thread.warnings()).contains(Text.of("source_reply_withheld"), Text.of("source_incomplete"));
-        visit.allowProvisional(true);
-        visit.send("last", List.of(), Upload.ProgressListener.NONE);
+        assertRefusedThoughAgreed(visit, "last");
 
         newsroom.start(2);
         newsroom.awaitCaughtUp();
+        visit.send("last", List.of(), Upload.ProgressListener.NONE);
         newsroom.sync(ada);
         assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "from Ben", "last");
         assertThat(visit.read().replies()).hasSize(1);
@@ -162,7 +189,7 @@ class OneHostTest {
     }
 
     @Test
-    void aHostThatHasRestartedTakesATipButIsNotReadAlone() throws Exception {
+    void aHostThatHasRestartedIsNeitherWrittenToNorReadAlone() throws Exception {
         newsroom.send(source, "tip");
         newsroom.stop(2);
         newsroom.stop(1);
@@ -172,18 +199,14 @@ class OneHostTest {
                 () -> newsroom.host(1).store().standing().state().isDonor());
 
         SourceSession visit = newsroom.visitWithoutReading(newsroom.newSource());
-        assertThat(visit.rosterWarning()).contains(Text.of("source_unchecked_roster"));
-        visit.allowProvisional(true);
-        assertThat(visit.send("provisional", List.of(), Upload.ProgressListener.NONE)
-                        .state())
-                .isEqualTo("one_disk");
+        assertRefusedThoughAgreed(visit, "refused");
         assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_catching_up"));
         assertThat(FakeNewsroom.texts(ada)).isEmpty();
 
         newsroom.start(2);
         newsroom.awaitCaughtUp();
         newsroom.sync(ada);
-        assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("tip", "provisional");
+        assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
     }
 
     @Test
@@ -208,5 +231,11 @@ class OneHostTest {
 
             assertThat(FakeNewsroom.texts(desk)).containsExactly("tip");
         }
+    }
+
+    private static void assertRefusedThoughAgreed(SourceSession visit, String text) {
+        visit.allowProvisional(true);
+        assertThatThrownBy(() -> visit.send(text, List.of(), Upload.ProgressListener.NONE))
+                .hasMessage(Text.problem("lone_roster").getMessage());
     }
 }

@@ -192,9 +192,10 @@ class RemovedJournalistTest {
             newsroom.cutOff(2);
             assertThatThrownBy(() -> newsroom.dial().directory(1)).hasMessageStartingWith(Text.of("problem_one_host"));
             SourceSession visit = newsroom.visitWithoutReading(newsroom.newSource());
-            assertThat(visit.rosterWarning()).contains(Text.of("source_one_roster"));
+            assertThat(visit.rosterWarning()).contains(Text.of("source_lone_roster"));
+            visit.allowProvisional(true);
             assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
-                    .hasMessageStartingWith(Text.of("problem_unchecked_roster"));
+                    .hasMessageStartingWith(Text.of("problem_lone_roster"));
             assertThat(newsroom.itemsAt(1)).isEmpty();
 
             // Nor are two, by someone whose invitation is newer.

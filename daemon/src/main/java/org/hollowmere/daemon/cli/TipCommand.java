@@ -234,7 +234,8 @@ final class TipCommand {
         private void warn(SourceSession visit) throws Problem {
             Optional<String> warning = visit.rosterWarning();
             if (warning.isEmpty()) return;
-            Terminal.requireConsent(warning.get(), consents(sendUnchecked) || visit.needsConsent(), SEND_UNCHECKED);
+            Terminal.requireConsent(
+                    warning.get(), consents(sendUnchecked) || !visit.sendsAfterWarning(), SEND_UNCHECKED);
         }
 
         private boolean consents(@Nullable Boolean option) {
