@@ -28,3 +28,5 @@ Neither end can safely treat equal words as one message. The source's program wo
 A desk would drop a confirmed tip whenever a source repeats a question, as they are told to if a reply may have been lost. Files are different, because one upload's key shows that it is the same attempt.
 
 A second reader agrees that this is no fault: each of the two tips was sent by a person, who had been told that the first may have arrived, and neither end can tell that from a question that is asked twice.
+
+**That was wrong for a page that is reloaded,** which tells its source nothing. See [the later cure](left-tab-doubles-a-tip.md).

@@ -199,6 +199,7 @@ final class TipCommand {
             visit(invitation, phrase, visit -> {
                 visit.allowProvisional(consents(sendUnchecked));
                 if (earlier.isPresent()) visit.resume().warnings().forEach(System.err::println);
+                visit.describeArrival().ifPresent(System.err::println);
                 warn(visit);
                 // Printed for programs too: one that is killed during the upload needs the phrase to resume.
                 if (earlier.isEmpty() && !files.isEmpty())

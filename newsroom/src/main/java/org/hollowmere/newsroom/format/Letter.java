@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Set;
 import org.hollowmere.attachment.FileNames;
 import org.hollowmere.attachment.Treatment;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.Suite;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +102,13 @@ public record Letter(
                 attachments,
                 (each, _) -> each.write(out, requireNonNull(files).key().format()));
         if (files != null) files.write(out);
+    }
+
+    /** The same for two tips of one source that have the same text and files. */
+    public long fingerprint() {
+        return files == null
+                ? Bytes.i64(Suite.hash("text fingerprint", text.getBytes(UTF_8)), 0)
+                : files.key().fingerprintOf(text, attachments);
     }
 
     /** The number that follows, which stops rising rather than overflow. */

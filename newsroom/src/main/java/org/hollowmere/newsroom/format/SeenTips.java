@@ -24,6 +24,10 @@ public final class SeenTips {
     /** In a list, this is no tip. It says that the last which the hosts showed are named, as earlier versions did not. */
     public static final ItemId NAMES_LAST_SHOWN = new ItemId(new byte[Id.SIZE]);
 
+    /** In a list, this is no tip either. It says that the source may never have seen the receipts of those last tips. */
+    public static final ItemId LAST_HAD_NO_RECEIPT =
+            new ItemId(ByteBuffer.allocate(Id.SIZE).putInt(-1).array());
+
     private static final int MAX_TIPS = 127;
     static final int MAX_BYTES = 1 + Short.BYTES + MAX_TIPS * Integer.BYTES;
 

@@ -37,6 +37,20 @@ public record SourceKeys(NewsroomId newsroom, Seed secret) {
                 tombstone.deleteToken(), boxKey(tombstone.header().day()));
     }
 
+    /**
+     * Says that the source has been shown the receipt of this tip, which has no files and so no {@link ResumeNote}. It is the
+     * tombstone of a note that nobody stores.
+     */
+    public Tombstone receiptMark(Item tip) {
+        Item.Header header = tip.header();
+        var token =
+                new Seed(Suite.derive(secret.reveal(), "receipt mark", tip.id().reveal()));
+        return new Tombstone(
+                Item.Header.of(Item.Kind.NOTE, box(header.day()), header.day(), header.expires(), token),
+                tip.id().reveal(),
+                token);
+    }
+
     Seed boxKey(int day) {
         return new Seed(Suite.derive(
                 secret.reveal(), "source box", new WireWriter().u32(day).toBytes()));

@@ -43,6 +43,18 @@ final class Repeats {
         int lettersBefore;
 
         boolean isRepeatedBy(Entry tip) {
+            return tip.attachments() > 0 ? isConcurrentWith(tip) : isWrittenAgainAs(tip);
+        }
+
+        /** People do say the same words twice, so it takes a sign that this source did not know of the first time. */
+        private boolean isWrittenAgainAs(Entry tip) {
+            Entry last = entries.getLast();
+            if (last.answers() != tip.answers()) return false;
+            if (tip.seen().contains(last.id())) return tip.seen().contains(SeenTips.LAST_HAD_NO_RECEIPT);
+            return last.number() == tip.number() && isConcurrentWith(tip);
+        }
+
+        private boolean isConcurrentWith(Entry tip) {
             if (!SeenTips.covers(entries.getFirst().day(), tip.day())) return false;
             if (tip.seen().tags().anyMatch(tags::contains)) return false;
             // A tip nearly always follows those that it saw. Joining all the lists would let a stranger fill the

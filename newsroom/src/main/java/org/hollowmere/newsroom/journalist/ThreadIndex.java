@@ -30,7 +30,7 @@ final class ThreadIndex {
     /**
      * A letter's place in the index.
      *
-     * @param fingerprint 0 unless it is a tip with files
+     * @param fingerprint 0 for a reply
      */
     record Entry(
             ItemId id,
@@ -62,9 +62,7 @@ final class ThreadIndex {
                     letter.isReply(),
                     stored.marks(),
                     files,
-                    files == null || letter.isReply()
-                            ? 0
-                            : files.key().fingerprintOf(letter.text(), letter.attachments()),
+                    letter.isReply() ? 0 : letter.fingerprint(),
                     stored.seen(),
                     letter.attachments().size(),
                     letter.text().length(),

@@ -66,6 +66,7 @@ public final class Upload {
         FETCHING;
 
         public String describe(long bytes, long total) {
+            if (this == SENDING && total == 0) return Text.of("stage_sending_text");
             return Text.of("stage_" + name().toLowerCase(Locale.ROOT), Text.size(bytes), Text.size(total));
         }
     }

@@ -107,6 +107,7 @@ final class ConversationPage {
         values.putAll(Json.object("conversation", id, "keep_open", Text.of("source_keep_open")));
         values.putAll(unsent.draft.describe());
         values.put("receipt", sent == null ? "" : sent.describe());
+        values.put("arrived", session.describeArrival().orElse(""));
         values.put("one_copy", sent != null && sent.copies() < 2);
         values.put("has_history", known != null || sent != null);
         String whyNoReplies =
@@ -123,7 +124,8 @@ final class ConversationPage {
         values.put(
                 "unfinished",
                 session.unfinished().stream()
-                        .map(upload -> Json.object("id", upload.id(), "description", upload.describe()))
+                        .map(upload ->
+                                Json.object("id", upload.id(), "description", upload.describe(), "hint", upload.hint()))
                         .toList());
         return values;
     }
@@ -153,13 +155,12 @@ final class ConversationPage {
     }
 
     /** Never during a {@link #look}, whose count of tips would lack this one. */
-    private synchronized void send(String text, List<Attachment> files, Upload.ProgressListener listener)
-            throws Problem {
+    private synchronized void send(String text, List<Attachment> files, Composer.Window window) throws Problem {
         Phrases.checkNotIn(text, phrase);
         triedToSend = true;
         lastSent = null;
         readSinceSending = false;
-        lastSent = session.send(text, files, listener);
+        lastSent = session.send(text, files, window, sent -> window.showReceipt(sent.describe()));
         unsent.draft.onSent(text);
     }
 

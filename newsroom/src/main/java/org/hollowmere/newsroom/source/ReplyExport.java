@@ -44,8 +44,9 @@ public record ReplyExport(SourceSession session, @Nullable Path folder, Display 
             }
         }
         for (UnfinishedUpload upload : session.unfinished()) {
-            display.warning(upload.describe() + " " + Text.of("source_unfinished_hint"));
+            display.warning(upload.describe() + " " + upload.hint());
         }
+        session.describeArrival().ifPresent(display::warning);
         thread.describeTips().ifPresent(display::remark);
         if (thread.replies().isEmpty()) display.remark(thread.whyNoReplies());
         if (thenDelete) {
