@@ -142,14 +142,16 @@ record AddressBook(Database database, Columns columns) {
                 SELECT + "WHERE id IN (SELECT person FROM member WHERE of_group = ?)", this::read, group.id()));
     }
 
-    /** Someone who is blocked, is in a group, or has written to one, stays as a stranger. */
-    void forget(Contact contact) throws IOException {
+    /** Someone who is blocked, is in a group, has written to one or is otherwise needed, stays as a stranger. */
+    void forget(Contact contact, boolean isNeeded) throws IOException {
         database.update("UPDATE contact SET name = NULL, solicited = 0 WHERE id = ?", contact.id());
+        if (isNeeded) return;
         database.update(
                 "DELETE FROM contact WHERE id = ?1 AND NOT blocked AND NOT EXISTS (SELECT 1 FROM member WHERE person = ?1)"
                         + " AND NOT EXISTS (SELECT 1 FROM message WHERE sender = ?1)"
-                        + " AND NOT EXISTS (SELECT 1 FROM delivery WHERE person = ?1)",
+                        + " AND NOT EXISTS (SELECT 1 FROM delivery WHERE person = ?1 AND state = 'WAITING')",
                 contact.id());
+        database.update("DELETE FROM delivery WHERE person = ?1 AND ?1 NOT IN (SELECT id FROM contact)", contact.id());
     }
 
     private static List<Contact> byName(List<Contact> contacts) {

@@ -19,7 +19,11 @@ import org.hollowmere.text.Text;
 
 /** One person's address book, history and outbox, in an SQLite file that one program has open at a time. {@link Columns} encrypts it. */
 final class ChatFile implements Closeable {
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
+
+    /** The first that could be encrypted. */
+    private static final int VERSION_WITH_KEY = 4;
+
     private static final List<String> VERSION_1 = List.of(
             "CREATE TABLE owner (card TEXT NOT NULL, address TEXT NOT NULL)",
             "CREATE TABLE contact (id INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT NOT NULL UNIQUE, name TEXT UNIQUE,"
@@ -71,20 +75,38 @@ final class ChatFile implements Closeable {
     private static final List<String> TO_VERSION_4 =
             List.of(VaultKey.TABLE, "CREATE TABLE plain_by_choice (yes INTEGER)");
 
+    /** An encrypted file has a row in {@code disguised} once {@link SharedValues} has run. */
+    private static final List<String> TO_VERSION_5 = List.of(
+            "CREATE TABLE disguised (yes INTEGER)",
+            "ALTER TABLE message ADD COLUMN forgotten INTEGER NOT NULL DEFAULT 0",
+            "ALTER TABLE contact ADD COLUMN stored_number INTEGER",
+            "ALTER TABLE contact ADD COLUMN stored_until INTEGER",
+            "UPDATE contact SET (stored_number, stored_until) = (SELECT number, iif(state = 'RECEIVED', NULL, until)"
+                    + " FROM delivery WHERE person = contact.id AND parts_stored > 0 ORDER BY message DESC LIMIT 1)",
+            "CREATE TABLE heard (person INTEGER NOT NULL, first INTEGER NOT NULL, last INTEGER NOT NULL)",
+            "CREATE INDEX heard_by_person ON heard (person)",
+            "INSERT INTO heard SELECT person, first, last FROM seen WHERE first != 0");
+
     final Database database;
+    final Columns columns;
     final AddressBook book;
     final History history;
     final Outbox outbox;
     final Receipts receipts;
     final Tombstones tombstones;
     final Groups groups;
+    final Losses losses;
+    final Mentions mentions;
     private final Closeable lock;
 
     private ChatFile(Database database, Columns columns, Closeable lock, InstantSource clock) {
         this.database = database;
         this.lock = lock;
+        this.columns = columns;
         book = new AddressBook(database, columns);
-        tombstones = new Tombstones(database, clock);
+        tombstones = new Tombstones(database, columns, clock);
+        losses = new Losses(database, clock);
+        mentions = new Mentions(database, columns, book);
         groups = new Groups(database, columns, book, tombstones);
         history = new History(database, columns, clock, tombstones);
         receipts = new Receipts(database, columns);
@@ -98,10 +120,11 @@ final class ChatFile implements Closeable {
                 .orElseThrow(() -> new IOException("another chat has it open"));
         Closeable opened = lock;
         try {
-            int version = Database.versionAmong(file, VERSION, 1, 2, 3);
+            int version = Database.versionAmong(file, VERSION, 1, 2, 3, 4);
             Columns columns = unlock(file, version, passphrases);
             var chat = new ChatFile(Database.open(file, VERSION, changesSince(0)), columns, lock, clock);
             opened = chat;
+            new SharedValues(chat.database, columns, chat.book).disguiseIfDue();
             chat.tombstones.expire();
             return chat;
         } catch (IOException | Problem e) {
@@ -114,25 +137,35 @@ final class ChatFile implements Closeable {
     private static Columns unlock(Path file, int version, ChatLock passphrases) throws IOException, Problem {
         Optional<VaultKey.Wrapped> wrapped = peek(file, version, "SELECT salt, wrapped FROM master", ChatFile::readKey);
         if (wrapped.isPresent()) {
-            try {
-                return new Columns(wrapped.get().unwrap(passphrases.passphrase()));
-            } catch (Malformed _) {
-                throw Text.problem("wrong_passphrase");
+            Columns columns = unwrap(wrapped.get(), passphrases);
+            if (version < VERSION) {
+                try (Database earlier = Database.open(file, version, List.of())) {
+                    upgrade(earlier, version, columns);
+                }
             }
+            return columns;
         }
         boolean isDecided =
                 peek(file, version, "SELECT 1 FROM plain_by_choice", _ -> true).isPresent();
         Optional<String> passphrase = passphrases.newPassphrase(isDecided);
         try (Database plain = Database.open(file, version, changesSince(0))) {
-            if (version < VERSION) upgrade(plain, version);
+            if (version < VERSION) upgrade(plain, version, new Columns(null));
             if (passphrase.isPresent()) return encrypt(file, plain, passphrase.get());
             if (!isDecided) plain.update("INSERT INTO plain_by_choice VALUES (1)");
             return new Columns(null);
         }
     }
 
+    private static Columns unwrap(VaultKey.Wrapped wrapped, ChatLock passphrases) throws Problem {
+        try {
+            return new Columns(wrapped.unwrap(passphrases.passphrase()));
+        } catch (Malformed _) {
+            throw Text.problem("wrong_passphrase");
+        }
+    }
+
     private static <T> Optional<T> peek(Path file, int version, String sql, Database.Row<T> reader) throws IOException {
-        return version == VERSION ? Database.peek(file, VERSION, sql, reader) : Optional.empty();
+        return version >= VERSION_WITH_KEY ? Database.peek(file, version, sql, reader) : Optional.empty();
     }
 
     private static VaultKey.Wrapped readKey(ResultSet row) throws SQLException, Malformed {
@@ -157,15 +190,17 @@ final class ChatFile implements Closeable {
     }
 
     private static List<String> changesSince(int version) {
-        return Stream.of(VERSION_1, TO_VERSION_2, TO_VERSION_3, TO_VERSION_4)
+        return Stream.of(VERSION_1, TO_VERSION_2, TO_VERSION_3, TO_VERSION_4, TO_VERSION_5)
                 .skip(version)
                 .flatMap(List::stream)
                 .toList();
     }
 
-    private static void upgrade(Database database, int version) throws IOException {
+    private static void upgrade(Database database, int version, Columns columns) throws IOException {
         database.transaction(() -> {
             for (String command : changesSince(version)) database.update(command);
+            // Earlier versions left those who were forgotten in lists of members.
+            new Mentions(database, columns, new AddressBook(database, columns)).eraseUnknown();
             database.update("PRAGMA user_version = " + VERSION);
         });
     }

@@ -246,7 +246,9 @@ final class Commands {
             file.history.eraseAll(contact);
             file.receipts.forget(contact);
             file.groups.forget(contact);
-            file.book.forget(contact);
+            file.losses.forget(contact);
+            file.book.forget(contact, file.mentions.need(contact));
+            file.mentions.eraseUnknown();
         });
         if (chosen != null && chosen.id() == contact.id()) setChosen(null);
         actions.onErased();

@@ -20,7 +20,7 @@ record Groups(Database database, Columns columns, AddressBook book, Tombstones t
     Optional<Long> ownInvitation(Contact group) throws IOException {
         return database.first(
                 "SELECT invitation FROM contact WHERE id = ? AND invitation IS NOT NULL",
-                row -> row.getLong(1),
+                row -> columns.readId(row, 1),
                 group.id());
     }
 
@@ -65,7 +65,7 @@ record Groups(Database database, Columns columns, AddressBook book, Tombstones t
         database.update(
                 "UPDATE contact SET lineage = ?, invitation = ? WHERE id = ?",
                 columns.data(new MemberList(list.lineage(), List.of()).toBytes()),
-                list.find(self).map(Member::invitation).orElse(null),
+                list.find(self).map(own -> columns.id(own.invitation())).orElse(null),
                 group.id());
         clear(group);
         for (Member member : list.members()) {
@@ -74,7 +74,10 @@ record Groups(Database database, Columns columns, AddressBook book, Tombstones t
             // A card that names other hosts would divert that person's mail, so a third party replaces none.
             if (person.card() == null) book.setCard(person, member.card());
             database.update(
-                    "INSERT OR IGNORE INTO member VALUES (?, ?, ?)", group.id(), person.id(), member.invitation());
+                    "INSERT OR IGNORE INTO member VALUES (?, ?, ?)",
+                    group.id(),
+                    person.id(),
+                    columns.id(member.invitation()));
         }
     }
 
@@ -140,7 +143,7 @@ record Groups(Database database, Columns columns, AddressBook book, Tombstones t
     private Optional<Long> invitationOf(Contact group, Contact person) throws IOException {
         return database.first(
                 "SELECT invitation FROM member WHERE of_group = ? AND person = ?",
-                row -> row.getLong(1),
+                row -> columns.readId(row, 1),
                 group.id(),
                 person.id());
     }

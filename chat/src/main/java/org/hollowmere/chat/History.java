@@ -21,9 +21,8 @@ record History(Database database, Columns columns, InstantSource clock, Tombston
     /** A message that came late has the place of the next that its sender wrote. */
     private static final String PLACE = "coalesce(place, id)";
 
-    /** Numbers further apart are from two machines, whose order is unknown. */
     private static final String WRITTEN_LATER =
-            "FROM message WHERE sender = ?1 AND ?2 > 0 AND number BETWEEN ?2 + 1 AND ?2 + 1000000 ";
+            "FROM message WHERE sender = ?1 AND ?2 > 0 AND number BETWEEN ?2 + 1 AND ?2 + " + Post.SEQUENCE_SPAN + " ";
 
     /**
      * @param contact the person or group under which it is filed
@@ -130,6 +129,11 @@ record History(Database database, Columns columns, InstantSource clock, Tombston
                 "UPDATE message SET follows_gap = 1, unread = 1 WHERE sender = ? AND post = ?",
                 sender.id(),
                 columns.name(post.id()));
+    }
+
+    /** How many have been taken out of its list of members, since they were forgotten. */
+    long forgottenIn(Message message) throws IOException {
+        return database.number("SELECT forgotten FROM message WHERE id = ?", message.id);
     }
 
     long partsOf(Message message) throws IOException {

@@ -8,6 +8,8 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import org.hollowmere.chat.Columns.Direction;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.sql.Database;
 
@@ -31,7 +33,10 @@ record Outbox(Database database, Columns columns, InstantSource clock, Tombstone
     /** Numbers begin at random, so that those of another machine with our keys do not meet them. */
     void add(History.Message message, Contact person) throws IOException {
         long last = database.number("SELECT last_number FROM contact WHERE id = ?", person.id());
-        long number = 1 + (last == Post.NO_NUMBER ? Platform.current().random().nextLong(Post.MAX_NUMBER / 2) : last);
+        long number = last != Post.NO_NUMBER
+                ? last + 1
+                : columns.storedNumber(
+                        1 + Platform.current().random().nextLong(Post.MAX_NUMBER / 2), Direction.SENT, person.key());
         database.update(
                 "INSERT INTO delivery (message, person, number, previous) SELECT ?, id, ?, last_tag FROM contact WHERE id = ?",
                 message.id(),
@@ -40,12 +45,12 @@ record Outbox(Database database, Columns columns, InstantSource clock, Tombstone
         database.update(
                 "UPDATE contact SET last_number = ?, last_tag = ? WHERE id = ?",
                 number,
-                Post.tagOf(message.post()),
+                columns.id(Post.tagOf(message.post())),
                 person.id());
     }
 
     List<Delivery> of(History.Message message) throws IOException {
-        return database.query(SELECT + "WHERE message = ?", Outbox::read, message.id());
+        return database.query(SELECT + "WHERE message = ?", this::read, message.id());
     }
 
     /** False if it has been erased. */
@@ -72,7 +77,7 @@ record Outbox(Database database, Columns columns, InstantSource clock, Tombstone
     Optional<Delivery> firstWaiting(long person, long fromMessage) throws IOException {
         return database.first(
                 SELECT + "WHERE state = 'WAITING' AND person = ? AND message >= ? ORDER BY message LIMIT 1",
-                Outbox::read,
+                this::read,
                 person,
                 fromMessage);
     }
@@ -87,6 +92,21 @@ record Outbox(Database database, Columns columns, InstantSource clock, Tombstone
                 until.toEpochMilli(),
                 message.id(),
                 person);
+        // The delivery's own row goes if the message is erased.
+        database.update(
+                "UPDATE contact SET (stored_number, stored_until) = (SELECT number, until FROM delivery WHERE message = ?1 AND person = ?2)"
+                        + " WHERE id = ?2 AND EXISTS (SELECT 1 FROM delivery WHERE message = ?1 AND person = ?2 AND state != 'RECEIVED')",
+                message.id(),
+                person);
+    }
+
+    /** The last message of which their hosts have stored a part, unless they are known to have received it. */
+    Post.Stored lastStoredFor(Contact person) throws IOException {
+        return database.first(
+                        "SELECT stored_number, stored_until FROM contact WHERE id = ? AND stored_until IS NOT NULL",
+                        row -> new Post.Stored(row.getLong(1), row.getLong(2)),
+                        person.id())
+                .orElse(Post.Stored.NONE);
     }
 
     /** The part with which to go on. It is the first again if that has expired, or is about to. */
@@ -103,7 +123,7 @@ record Outbox(Database database, Columns columns, InstantSource clock, Tombstone
     void markReceived(Post.Seen seen, Contact person) throws IOException {
         Optional<Delivery> last = database.first(
                 SELECT + "WHERE person = ? AND message = (SELECT id FROM message WHERE sender = ? AND post = ?)",
-                Outbox::read,
+                this::read,
                 person.id(),
                 History.SELF,
                 columns.name(seen.last()));
@@ -111,12 +131,20 @@ record Outbox(Database database, Columns columns, InstantSource clock, Tombstone
         long number = last.isPresent()
                 ? last.get().number
                 : tombstones.numberOf(Tombstones.ofDelivery(person.id(), seen.last()));
-        if (number != Post.NO_NUMBER)
-            database.update(mark + "number BETWEEN ? AND ?", person.id(), number - seen.count() + 1, number);
-        else if (last.isPresent()) database.update(mark + "message = ?", person.id(), last.get().message);
+        if (number != Post.NO_NUMBER) {
+            long first = number - seen.count() + 1;
+            database.update(mark + "number BETWEEN ? AND ?", person.id(), first, number);
+            database.update(
+                    "UPDATE contact SET stored_until = NULL WHERE id = ? AND stored_number BETWEEN ? AND ?",
+                    person.id(),
+                    first,
+                    number);
+        } else if (last.isPresent()) {
+            database.update(mark + "message = ?", person.id(), last.get().message);
+        }
     }
 
-    private static Delivery read(ResultSet row) throws SQLException {
+    private Delivery read(ResultSet row) throws SQLException, Malformed {
         return new Delivery(
                 row.getLong(1),
                 row.getLong(2),
@@ -124,6 +152,6 @@ record Outbox(Database database, Columns columns, InstantSource clock, Tombstone
                 row.getInt(4),
                 Instant.ofEpochMilli(row.getLong(5)),
                 row.getLong(6),
-                row.getLong(7));
+                columns.readId(row, 7));
     }
 }

@@ -1,9 +1,11 @@
 package org.hollowmere.chat;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongUnaryOperator;
 import org.hollowmere.client.Event;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -17,6 +19,7 @@ import org.hollowmere.store.wire.Encoding;
  * @param group the group's key, or empty
  * @param number one more than that of the sender's last message to this recipient. The first is random
  * @param previous the {@link #tagOf tag} of that last message, or 0. A restored history gives its numbers out again
+ * @param lastStored the last of the sender's messages, or this one, that the recipient's hosts are known to have
  * @param seen what the sender has whole from the recipient
  * @param text the words, or the name of the file or group
  */
@@ -26,6 +29,7 @@ record Post(
         String group,
         long number,
         long previous,
+        Stored lastStored,
         List<Seen> seen,
         String text,
         int part,
@@ -40,10 +44,13 @@ record Post(
     static final long NO_NUMBER = 0;
     static final long MAX_NUMBER = 1L << 62;
 
+    /** Numbers that are further apart are from two machines, whose order is unknown. */
+    static final long SEQUENCE_SPAN = 1_000_000;
+
     /** No text begins so, since UTF-8 never has 0xff. */
     private static final byte[] MAGIC = {(byte) 0xff, 'c', 'h', 'a', 't'};
 
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
     private static final int MAX_PARTS = Math.ceilDiv(MAX_FILE_BYTES, PART_BYTES);
     private static final int MAX_DATA_BYTES = 256 << 10;
     private static final int MAX_ID_BYTES = 128;
@@ -60,6 +67,15 @@ record Post(
     /** The message with the id {@code last}, and those just before it: {@code count} in all. */
     record Seen(String last, long count) {}
 
+    /** A message's number, and when its first part expires, in Unix milliseconds. */
+    record Stored(long number, long until) {
+        static final Stored NONE = new Stored(NO_NUMBER, 0);
+
+        boolean hasExpired(Instant now) {
+            return number != NO_NUMBER && until <= now.toEpochMilli();
+        }
+    }
+
     /** One that follows no other. */
     Post(
             String id,
@@ -71,7 +87,7 @@ record Post(
             int part,
             int parts,
             byte[] data) {
-        this(id, kind, group, number, 0, seen, text, part, parts, data);
+        this(id, kind, group, number, 0, Stored.NONE, seen, text, part, parts, data);
     }
 
     /** Ids are random, and only their sender could be deceived, so a plain hash will do. */
@@ -98,14 +114,21 @@ record Post(
     }
 
     Post withData(byte[] other) {
-        return new Post(id, kind, group, number, previous, seen, text, part, parts, other);
+        return new Post(id, kind, group, number, previous, lastStored, seen, text, part, parts, other);
+    }
+
+    /** Between the numbers that are sent, and those that are {@linkplain Columns#storedNumber stored}. */
+    Post renumbered(LongUnaryOperator change) {
+        var stored = new Stored(change.applyAsLong(lastStored.number), lastStored.until);
+        return new Post(id, kind, group, change.applyAsLong(number), previous, stored, seen, text, part, parts, data);
     }
 
     byte[] toBytes() {
         var out = new WireWriter().bytes(MAGIC).u8(VERSION).u8(kind.ordinal());
         Encoding.writeText(out, id);
         Encoding.writeText(out, group);
-        Encoding.writeList(out.i64(number).u32(previous), seen, (range, _) -> {
+        out.i64(number).u32(previous).i64(lastStored.number).i64(lastStored.until);
+        Encoding.writeList(out, seen, (range, _) -> {
             Encoding.writeText(out, range.last);
             out.u32(range.count);
         });
@@ -125,6 +148,7 @@ record Post(
                 Encoding.text(in, MAX_ID_BYTES),
                 isFirst ? NO_NUMBER : in.i64(),
                 version < 3 ? 0 : in.u32(),
+                version < 4 ? Stored.NONE : new Stored(in.i64(), in.i64()),
                 isFirst
                         ? List.of(new Seen(Encoding.text(in, MAX_ID_BYTES), 1))
                         : Encoding.list(in, MAX_SEEN, _ -> new Seen(Encoding.text(in, MAX_ID_BYTES), in.u32())),
@@ -132,7 +156,9 @@ record Post(
                 isFirst ? in.u8() : in.u16(),
                 isFirst ? in.u8() : in.u16(),
                 in.rest());
-        if (post.number < 0 || post.number > MAX_NUMBER) throw new Malformed("its number is out of range");
+        for (long number : List.of(post.number, post.lastStored.number)) {
+            if (number < 0 || number > MAX_NUMBER) throw new Malformed("its number is out of range");
+        }
         if (post.part >= post.parts || post.parts > (kind == Kind.FILE ? MAX_PARTS : 1))
             throw new Malformed("it has too many parts");
         if (post.data.length > MAX_DATA_BYTES) throw new Malformed("its part is too long");

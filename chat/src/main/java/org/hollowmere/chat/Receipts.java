@@ -48,7 +48,7 @@ record Receipts(Database database, Columns columns) {
                 before.map(Range::first).orElse(number),
                 after.map(Range::last).orElse(number),
                 columns.name(after.map(Range::post).orElse(post.id())),
-                before.map(Range::previous).orElse(post.previous()));
+                columns.id(before.map(Range::previous).orElse(post.previous())));
     }
 
     void forget(Contact person) throws IOException {
@@ -60,7 +60,11 @@ record Receipts(Database database, Columns columns) {
                 "SELECT rowid, first, last, post, previous FROM seen WHERE person = ? AND " + condition
                         + " ORDER BY changed DESC",
                 row -> new Range(
-                        row.getLong(1), row.getLong(2), row.getLong(3), columns.readText(row, 4), row.getLong(5)),
+                        row.getLong(1),
+                        row.getLong(2),
+                        row.getLong(3),
+                        columns.readText(row, 4),
+                        columns.readId(row, 5)),
                 person.id(),
                 number);
     }

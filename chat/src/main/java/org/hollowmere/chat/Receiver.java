@@ -12,13 +12,21 @@ record Receiver(ChatFile file) {
     /** Within a transaction, which is committed before the message is acknowledged. Empty if it is discarded. */
     Optional<History.Message> receive(Event.Message message, @Nullable String replyTo, boolean followsGap)
             throws IOException {
-        Post post = Post.of(message);
+        Post post = postIn(message);
         Optional<History.Message> filed =
                 isRepeat(message.from(), post) ? Optional.empty() : receiveNew(message.from(), post, replyTo);
-        Optional<Contact> sender = followsGap ? file.book.withKey(message.from()) : Optional.empty();
-        if (sender.isPresent() && filed.isPresent()) file.history.markGapBefore(sender.get(), post);
-        else if (sender.isPresent()) markGapAlone(sender.get(), post);
+        Contact sender = file.book.withKey(message.from()).orElse(null);
+        if (sender == null) return filed;
+        boolean followsLoss = followsGap || file.losses.isBefore(post, sender);
+        if (followsLoss && filed.isPresent()) file.history.markGapBefore(sender, post);
+        else if (followsLoss) markGapAlone(sender, post);
+        file.losses.onArrived(post, sender, followsLoss);
         return filed;
+    }
+
+    private Post postIn(Event.Message message) {
+        return Post.of(message)
+                .renumbered(number -> file.columns.storedNumber(number, Columns.Direction.RECEIVED, message.from()));
     }
 
     /** A message with no words stands in for the discarded post, unless the loss is known or is none. */
@@ -70,7 +78,7 @@ record Receiver(ChatFile file) {
 
     /** For a message that there is no room to file. Whoever it removes from a group must get no more of our words. */
     void heedRemovals(Event.Message message) throws IOException {
-        Post post = Post.of(message);
+        Post post = postIn(message);
         Optional<Contact> sender = file.book.withKey(message.from());
         if (isRepeat(message.from(), post)) return;
         if (post.kind() == Post.Kind.LEAVE && sender.isPresent()) heedLeaving(sender.get(), post);

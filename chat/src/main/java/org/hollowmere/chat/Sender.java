@@ -185,11 +185,13 @@ final class Sender {
                         message.group(),
                         next.get().number(),
                         next.get().previous(),
+                        file.outbox.lastStoredFor(person),
                         file.receipts.owedTo(person),
                         message.text(),
                         part,
                         message.parts(),
                         file.history.part(message, part))
+                .renumbered(number -> file.columns.numberInPost(number, Columns.Direction.SENT, person.key()))
                 .toBytes();
         int bytes = data.length + Client.BYTES_PER_MESSAGE;
         boolean mayPass = stream.window.inFlight() == 0

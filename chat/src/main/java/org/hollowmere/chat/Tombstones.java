@@ -8,7 +8,7 @@ import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.store.wire.Suite;
 
 /** Hashes of what late or repeated mail must not bring back. Each covers a random id, so it names nobody by itself. */
-record Tombstones(Database database, InstantSource clock) {
+record Tombstones(Database database, Columns columns, InstantSource clock) {
     /** Longer than any mail waits at its hosts. */
     private static final int KEPT_DAYS = 32;
 
@@ -32,15 +32,20 @@ record Tombstones(Database database, InstantSource clock) {
 
     /** Of a message of ours, by which a receipt may name a range of others. */
     void addNumber(byte[] hash, long number) throws IOException {
-        database.update("REPLACE INTO tombstone VALUES (?, ?, ?, ?)", hash, NO_CONTACT, today() + KEPT_DAYS, number);
+        database.update(
+                "REPLACE INTO tombstone VALUES (?, ?, ?, ?)",
+                columns.hash(hash),
+                NO_CONTACT,
+                today() + KEPT_DAYS,
+                number);
     }
 
     long numberOf(byte[] hash) throws IOException {
-        return database.number("SELECT number FROM tombstone WHERE hash = ?", (Object) hash);
+        return database.number("SELECT number FROM tombstone WHERE hash = ?", (Object) columns.hash(hash));
     }
 
     boolean has(byte[] hash) throws IOException {
-        return database.number("SELECT 1 FROM tombstone WHERE hash = ?", (Object) hash) == 1;
+        return database.number("SELECT 1 FROM tombstone WHERE hash = ?", (Object) columns.hash(hash)) == 1;
     }
 
     void add(byte[] hash) throws IOException {
@@ -49,7 +54,8 @@ record Tombstones(Database database, InstantSource clock) {
 
     /** It is also kept for as long as that contact is. */
     void add(byte[] hash, long contact) throws IOException {
-        database.update("REPLACE INTO tombstone VALUES (?, ?, ?, NULL)", hash, contact, today() + KEPT_DAYS);
+        database.update(
+                "REPLACE INTO tombstone VALUES (?, ?, ?, NULL)", columns.hash(hash), contact, today() + KEPT_DAYS);
     }
 
     void keepNewest(long contact, int count) throws IOException {

@@ -18,6 +18,7 @@ import org.hollowmere.text.Text;
 
 /** Turns messages into lines for a terminal. A sender's text cannot drive it, or pass for another message. */
 record Transcript(ChatFile file) {
+    private static final String FORGOTTEN = "someone forgotten";
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm").withZone(ZoneId.systemDefault());
 
@@ -33,7 +34,8 @@ record Transcript(ChatFile file) {
             String notice = "Something from " + author + " has expired unread, or is lost.";
             return message.kind() == Post.Kind.TEXT && message.text().isEmpty() ? notice : notice + "\n" + line;
         }
-        return isOurs ? line + "\n    " + state(message) : line;
+        String state = isOurs ? state(message) : "";
+        return state.isEmpty() ? line : line + "\n    " + state;
     }
 
     /** For a program, which gets the text as it was written. */
@@ -140,7 +142,7 @@ record Transcript(ChatFile file) {
     }
 
     private String nameOf(String address) throws IOException {
-        return file.book.withKey(address).map(Contact::name).orElse("someone forgotten");
+        return file.book.withKey(address).map(Contact::name).orElse(FORGOTTEN);
     }
 
     private String describeMembers(History.Message message) throws IOException {
@@ -156,6 +158,7 @@ record Transcript(ChatFile file) {
         } catch (Malformed e) {
             throw new Database.Damaged(e.getMessage());
         }
+        for (long left = file.history.forgottenIn(message); left > 0; left--) names.add(FORGOTTEN);
         return names.toString();
     }
 }
