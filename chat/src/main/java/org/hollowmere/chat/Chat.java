@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -50,6 +51,7 @@ public final class Chat {
     private final Screen screen;
     private final Errand errand;
     private final EventLoop loop = new EventLoop();
+    private final QueuedInput queued = new QueuedInput(loop);
     private final Handler handler = new Handler();
     private final Connection connection;
     private final Commands commands;
@@ -106,14 +108,26 @@ public final class Chat {
     private void begin() throws IOException, Problem {
         if (screen.isInteractive())
             screen.show("/help lists the commands, and /card shows what others need to write to you.");
+        // Its lines are carried out in later turns.
+        if (errand.text == null && screen.speaksJson()) startReading();
         showUnread();
         if (errand.to != null) commands.choose(errand.to);
         if (errand.text == null) {
-            Thread.ofPlatform().name("chat-input").daemon().start(this::readInput);
+            if (!screen.speaksJson()) startReading();
             return;
         }
         commands.say(errand.text);
         inputEnded = true;
+    }
+
+    private void startReading() {
+        Thread.ofPlatform().name("chat-input").daemon().start(this::readInput);
+    }
+
+    /** A person's next line waits, since its prompt depends on this one. */
+    private void submit(int characters, EventLoop.Task line) {
+        if (screen.speaksJson()) queued.add(characters, line);
+        else loop.call(line);
     }
 
     private void readInput() {
@@ -122,12 +136,12 @@ public final class Chat {
             try {
                 String line = screen.readLine();
                 if (line == null) break;
-                loop.call(() -> execute(line, number));
+                submit(line.length(), () -> execute(line, number));
             } catch (Problem e) {
-                loop.call(() -> report(e, number));
+                submit(0, () -> report(e, number));
             }
         }
-        loop.post(() -> {
+        submit(0, () -> {
             inputEnded = true;
             if (screen.isInteractive()) handler.quit();
             else endIfDone();
@@ -163,12 +177,16 @@ public final class Chat {
     private void showUnread() throws IOException, Problem {
         if (!screen.showsMail()) return;
         while (true) {
+            queued.catchUp();
             List<History.Message> page = file.history.unread(PAGE);
             if (page.isEmpty()) return;
             for (History.Message message : page)
                 screen.show(screen.layOut(transcript.describeNew(message)), transcript.eventOfNew(message));
             file.database.transaction(() -> {
-                for (History.Message message : page) file.history.markRead(message);
+                for (History.Message message : page) {
+                    if (screen.acknowledges()) file.history.markGiven(message);
+                    else file.history.markRead(message);
+                }
             });
             shown += page.size();
         }
@@ -197,7 +215,7 @@ public final class Chat {
     }
 
     private String describeWaiting() throws IOException {
-        long count = file.outbox.waitingMessages();
+        int count = file.outbox.waitingMessages().size();
         String subject = count == 1 ? "One message has" : count + " messages have";
         return count == 0 ? "" : subject + " no receipt yet, and will be sent when the chat next runs.";
     }
@@ -226,6 +244,8 @@ public final class Chat {
             Session current = session;
             if (current == null) return; // That connection is being replaced, and the next is given the mail again.
             boolean hadRoom = !current.inbox.hasDeferredStrangers();
+            boolean hadDiskRoom = !current.inbox.lacksRoom();
+            List<Long> waiting = file.outbox.waitingMessages();
             current.inbox.beginBatch();
             var begun = new ArrayList<History.Message>();
             file.database.transaction(() -> {
@@ -245,11 +265,23 @@ public final class Chat {
                 }
             });
             acknowledge(current);
+            tellOfStored(waiting);
             showUnread();
             if (screen.isInteractive()) announce(begun);
             if (hadRoom && current.inbox.hasDeferredStrangers()) screen.note(StrangerQuota.FULL);
-            current.sender.sendWaiting();
+            if (hadDiskRoom && current.inbox.lacksRoom()) screen.note(DiskRoom.FULL);
+            if (session == current) current.sender.sendWaiting();
             loop.post(Chat.this::endIfDone);
+        }
+
+        /** A recipient's word that they have a message may come in the place of their hosts' receipt. */
+        private void tellOfStored(List<Long> waitingBefore) throws IOException {
+            var stillWaiting = new HashSet<>(file.outbox.waitingMessages());
+            for (long id : waitingBefore) {
+                if (stillWaiting.contains(id)) continue;
+                History.Message message = file.history.get(id).orElseThrow();
+                loop.post(() -> showStored(message));
+            }
         }
 
         private void announce(List<History.Message> files) throws IOException, Problem {
@@ -306,8 +338,7 @@ public final class Chat {
             if (isNews) screen.show("Offline; what you write will wait. " + why.what() + " " + why.hint());
         }
 
-        @Override
-        public void onStored(History.Message message) throws IOException, Problem {
+        private void showStored(History.Message message) throws IOException, Problem {
             String state = transcript.state(message);
             screen.show(
                     "[" + message.id() + "] " + state,
@@ -333,7 +364,7 @@ public final class Chat {
                 endIfDone();
                 return;
             }
-            if (file.outbox.waitingMessages() > 0) screen.show(describeWaiting());
+            if (!file.outbox.waitingMessages().isEmpty()) screen.show(describeWaiting());
             stop();
         }
     }

@@ -97,12 +97,14 @@ final class ChatFile implements Closeable {
     final Groups groups;
     final Losses losses;
     final Mentions mentions;
+    final DiskRoom room;
     private final Closeable lock;
 
-    private ChatFile(Database database, Columns columns, Closeable lock, InstantSource clock) {
+    private ChatFile(Path folder, Database database, Columns columns, Closeable lock, InstantSource clock) {
         this.database = database;
         this.lock = lock;
         this.columns = columns;
+        room = new DiskRoom(database, folder);
         book = new AddressBook(database, columns);
         tombstones = new Tombstones(database, columns, clock);
         losses = new Losses(database, clock);
@@ -115,17 +117,21 @@ final class ChatFile implements Closeable {
 
     /** Nothing is made or changed until {@code passphrases} has answered. */
     static ChatFile open(Path file, InstantSource clock, ChatLock passphrases) throws IOException, Problem {
-        PrivateFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
+        Path folder = file.toAbsolutePath().resolveSibling("");
+        PrivateFiles.createDirectories(folder);
         Closeable lock = LockFile.tryLock(file.resolveSibling(file.getFileName() + ".lock"))
                 .orElseThrow(() -> new IOException("another chat has it open"));
         Closeable opened = lock;
         try {
             int version = Database.versionAmong(file, VERSION, 1, 2, 3, 4);
             Columns columns = unlock(file, version, passphrases);
-            var chat = new ChatFile(Database.open(file, VERSION, changesSince(0)), columns, lock, clock);
+            var chat = new ChatFile(folder, Database.open(file, VERSION, changesSince(0)), columns, lock, clock);
             opened = chat;
+            chat.room.keepJournal();
+            new Eraser(chat).eraseLooseParts();
             new SharedValues(chat.database, columns, chat.book).disguiseIfDue();
             chat.tombstones.expire();
+            chat.history.giveAgain();
             return chat;
         } catch (IOException | Problem e) {
             opened.close();

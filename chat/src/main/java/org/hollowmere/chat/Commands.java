@@ -87,9 +87,17 @@ final class Commands {
     }
 
     private void obey(JsonOrder order) throws IOException, Problem {
-        setChosen(order.to() == null ? null : contact(order.to()));
-        if (order.isCommand()) carryOut(order.words());
-        else say(order.words());
+        switch (order) {
+            case JsonOrder.Ack(long message) -> file.history.acknowledge(message);
+            case JsonOrder.Say(String to, String text) -> {
+                choose(to);
+                say(text);
+            }
+            case JsonOrder.Command(String to, String line) -> {
+                setChosen(to == null ? null : contact(to));
+                carryOut(line);
+            }
+        }
     }
 
     private void executeTyped(String line) throws IOException, Problem {
@@ -242,8 +250,8 @@ final class Commands {
                     "Not every member of " + contact.name() + " has been told of your change, so nothing was erased.",
                     "Wait until [%1$d] is stored, or give that up with /delete %1$d."
                             .formatted(untold.getFirst().id()));
+        new Eraser(file).eraseAll(contact);
         file.database.transaction(() -> {
-            file.history.eraseAll(contact);
             file.receipts.forget(contact);
             file.groups.forget(contact);
             file.losses.forget(contact);
@@ -264,7 +272,7 @@ final class Commands {
         boolean wasUntold = file.history
                 .unconfirmedChanges(file.book.get(message.contact()))
                 .contains(message);
-        file.database.transaction(() -> file.history.erase(message));
+        new Eraser(file).erase(message);
         actions.onErased();
         screen.show("Erased [" + message.id() + "] here. A copy that has left cannot be called back.");
         if (wasUntold)

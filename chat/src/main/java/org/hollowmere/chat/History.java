@@ -15,6 +15,9 @@ record History(Database database, Columns columns, InstantSource clock, Tombston
     /** The sender of our own messages. */
     static final long SELF = 0;
 
+    /** As {@code unread}: a program has been given it in this run, and has yet to acknowledge it. */
+    private static final int GIVEN = 2;
+
     private static final String SELECT =
             "SELECT id, contact, sender, post, kind, group_key, text, parts, time, whole, follows_gap, number FROM message ";
 
@@ -61,11 +64,29 @@ record History(Database database, Columns columns, InstantSource clock, Tombston
     }
 
     List<Message> unread(int limit) throws IOException {
-        return database.query(SELECT + "WHERE unread ORDER BY " + PLACE + ", number LIMIT ?", this::read, limit);
+        return database.query(
+                SELECT + "WHERE unread AND unread != " + GIVEN + " ORDER BY " + PLACE + ", number LIMIT ?",
+                this::read,
+                limit);
     }
 
     void markRead(Message message) throws IOException {
         database.update("UPDATE message SET unread = 0 WHERE id = ?", message.id);
+    }
+
+    void markGiven(Message message) throws IOException {
+        database.update("UPDATE message SET unread = ? WHERE id = ?", GIVEN, message.id);
+    }
+
+    void acknowledge(long id) throws IOException {
+        database.update("UPDATE message SET unread = 0 WHERE id = ? AND unread = ?", id, GIVEN);
+    }
+
+    /** At the start of a run. */
+    void giveAgain() throws IOException {
+        String given = "unread AND unread = " + GIVEN;
+        if (database.number("SELECT count(*) FROM message WHERE " + given) > 0)
+            database.update("UPDATE message SET unread = 1 WHERE " + given);
     }
 
     /** Our changes to a group's members that some recipient's hosts may lack. */
@@ -96,8 +117,8 @@ record History(Database database, Columns columns, InstantSource clock, Tombston
                     post.number());
         }
         Message message = find(sender, post.id()).orElseThrow();
-        database.update(
-                "INSERT OR IGNORE INTO part VALUES (?, ?, ?)", message.id, post.part(), columns.data(post.data()));
+        if (hasPart(message, post.part())) return message;
+        database.update("INSERT INTO part VALUES (?, ?, ?)", message.id, post.part(), columns.data(post.data()));
         if (partsOf(message) == message.parts)
             database.update("UPDATE message SET whole = 1, unread = ? WHERE id = ?", sender != SELF, message.id);
         else if (post.part() + 1 == message.parts) // Earlier parts have expired, and nothing else would say so.
@@ -119,14 +140,14 @@ record History(Database database, Columns columns, InstantSource clock, Tombston
     /** The message that has overtaken it, if that has been shown. */
     Optional<Long> shownOutOfTurn(Message late) throws IOException {
         return database.first(
-                "SELECT id FROM message WHERE whole AND NOT unread AND id = (SELECT place FROM message WHERE id = ?)",
+                "SELECT id FROM message WHERE whole AND unread != 1 AND id = (SELECT place FROM message WHERE id = ?)",
                 row -> row.getLong(1),
                 late.id);
     }
 
     void markGapBefore(Contact sender, Post post) throws IOException {
         database.update(
-                "UPDATE message SET follows_gap = 1, unread = 1 WHERE sender = ? AND post = ?",
+                "UPDATE message SET follows_gap = 1, unread = 1 WHERE sender = ? AND post = ? AND NOT follows_gap",
                 sender.id(),
                 columns.name(post.id()));
     }
@@ -138,6 +159,10 @@ record History(Database database, Columns columns, InstantSource clock, Tombston
 
     long partsOf(Message message) throws IOException {
         return database.number("SELECT count(*) FROM part WHERE message = ?", message.id);
+    }
+
+    boolean hasPart(Message message, int number) throws IOException {
+        return database.number("SELECT 1 FROM part WHERE message = ? AND number = ?", message.id, number) == 1;
     }
 
     long sizeOf(Message message) throws IOException {
@@ -163,25 +188,28 @@ record History(Database database, Columns columns, InstantSource clock, Tombston
                 columns.name(group.key()));
     }
 
+    /** Its parts stay, for the {@link Eraser}. */
     void erase(Message message) throws IOException {
         for (Outbox.Delivery delivery : new Outbox(database, columns, clock, tombstones).of(message))
             tombstones.addNumber(Tombstones.ofDelivery(delivery.person(), message.post), delivery.number());
-        eraseWhere("id", message.id);
+        eraseWhere("id = ?", message.id);
     }
 
-    void eraseAll(Contact contact) throws IOException {
-        eraseWhere("contact", contact.id());
+    /** The same, for that contact's messages up to the one with the id {@code last}. */
+    void eraseUpTo(Contact contact, long last) throws IOException {
+        eraseWhere("contact = ? AND id <= ?", contact.id(), last);
     }
 
-    private void eraseWhere(String column, long value) throws IOException {
-        String chosen = "FROM message WHERE " + column + " = ?";
-        for (byte[] erased : database.query(
+    private void eraseWhere(String condition, Object... values) throws IOException {
+        String chosen = "FROM message WHERE " + condition;
+        List<byte[]> erased = database.query(
                 "SELECT (SELECT key FROM contact WHERE contact.id = sender), post " + chosen + " AND sender != " + SELF,
                 row -> Tombstones.ofMessage(columns.readText(row, 1), columns.readText(row, 2)),
-                value)) tombstones.add(erased);
-        database.update("DELETE FROM part WHERE message IN (SELECT id " + chosen + ")", value);
-        database.update("DELETE FROM delivery WHERE message IN (SELECT id " + chosen + ")", value);
-        database.update("DELETE " + chosen, value);
+                values);
+        database.update("DELETE FROM delivery WHERE message IN (SELECT id " + chosen + ")", values);
+        database.update("DELETE " + chosen, values);
+        // Last, so that they take the pages that have been freed.
+        for (byte[] hash : erased) tombstones.add(hash);
     }
 
     private Message read(ResultSet row) throws SQLException, Malformed {

@@ -53,17 +53,14 @@ record Outbox(Database database, Columns columns, InstantSource clock, Tombstone
         return database.query(SELECT + "WHERE message = ?", this::read, message.id());
     }
 
-    /** False if it has been erased. */
-    boolean isStoredForAll(History.Message message) throws IOException {
-        return database.number("SELECT min(state != 'WAITING') FROM delivery WHERE message = ?", message.id()) == 1;
-    }
-
     List<Long> waitingPeople() throws IOException {
         return database.query("SELECT DISTINCT person FROM delivery WHERE state = 'WAITING'", row -> row.getLong(1));
     }
 
-    long waitingMessages() throws IOException {
-        return database.number("SELECT count(DISTINCT message) FROM delivery WHERE state = 'WAITING'");
+    List<Long> waitingMessages() throws IOException {
+        return database.query(
+                "SELECT DISTINCT message FROM delivery WHERE state = 'WAITING' ORDER BY message",
+                row -> row.getLong(1));
     }
 
     long lastMessage() throws IOException {
@@ -109,10 +106,22 @@ record Outbox(Database database, Columns columns, InstantSource clock, Tombstone
                 .orElse(Post.Stored.NONE);
     }
 
+    /** Whether the parts that are stored for that person have expired, while the one that lasts until then was on its way. */
+    boolean hasOutlivedItsStart(History.Message message, long person, Instant until) throws IOException {
+        Optional<Delivery> begun = firstWaiting(person, message.id()).filter(it -> it.message == message.id());
+        return begun.isPresent()
+                && begun.get().partsStored > 0
+                && isAboutToPass(begun.get().until)
+                && !isAboutToPass(until);
+    }
+
+    private boolean isAboutToPass(Instant date) {
+        return !date.isAfter(clock.instant().plus(Duration.ofDays(1)));
+    }
+
     /** The part with which to go on. It is the first again if that has expired, or is about to. */
     int resume(Delivery delivery) throws IOException {
-        if (delivery.partsStored == 0 || delivery.until.isAfter(clock.instant().plus(Duration.ofDays(1))))
-            return delivery.partsStored;
+        if (delivery.partsStored == 0 || !isAboutToPass(delivery.until)) return delivery.partsStored;
         database.update(
                 "UPDATE delivery SET parts_stored = 0, until = NULL WHERE message = ? AND person = ?",
                 delivery.message,

@@ -1,30 +1,42 @@
 package org.hollowmere.chat;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 
 /**
  * How far each stream of one connection may be acknowledged. An ack erases mail at the hosts, with all before it in its stream.
- * So none passes a part of an unfinished file, which another machine may have to fetch from its start. But parts that could
- * fill the drop are acknowledged, or the rest would never come.
+ * So none passes a part of an unfinished file, which another machine may have to fetch from its start. But mail that could
+ * fill the drop is acknowledged, or the rest would never come.
  */
 final class PendingAcks {
     private static final long NOTHING = -1;
 
+    private record Held(long seq, int bytes) {}
+
     private static final class Stream {
         final String label;
+
         /** For each unfinished file, in the order of the stream, the message before its first part. */
         final SequencedMap<Long, Long> limits = new LinkedHashMap<>();
 
+        /** All that has been handled and not acknowledged, whether it is a part of such a file or only behind one. */
+        final Queue<Held> held = new ArrayDeque<>();
+
+        long heldBytes;
         long handled = NOTHING;
-        long acknowledged = NOTHING;
 
         Stream(String label) {
             this.label = label;
@@ -32,12 +44,11 @@ final class PendingAcks {
     }
 
     private final Map<String, Stream> streams = new HashMap<>();
+
     /** A file that was resumed has parts in several. */
     private final Map<Long, Set<Stream>> byFile = new LinkedHashMap<>();
 
     private final Set<Stream> changed = new LinkedHashSet<>();
-
-    private final Map<Long, Long> heldBytes = new HashMap<>();
     private final long mostHeld;
     private long allHeld;
 
@@ -49,7 +60,11 @@ final class PendingAcks {
     /** For a message that has been saved or discarded. */
     void add(Event.Message message) {
         Stream stream = streams.computeIfAbsent(message.stream(), Stream::new);
-        stream.handled = message.seq();
+        var held = new Held(message.seq(), message.data().length + Client.BYTES_PER_MESSAGE);
+        stream.handled = held.seq;
+        stream.held.add(held);
+        stream.heldBytes += held.bytes;
+        allHeld += held.bytes;
         changed.add(stream);
     }
 
@@ -60,36 +75,15 @@ final class PendingAcks {
         stream.limits.putIfAbsent(file, stream.handled);
         byFile.computeIfAbsent(file, _ -> new LinkedHashSet<>()).add(stream);
         add(part);
-        heldBytes.merge(file, (long) part.data().length, Long::sum);
-        allHeld += part.data().length;
-        if (allHeld > mostHeld) makeRoom();
         return isFirst;
     }
 
-    /** The largest file's parts can be acknowledged only together with all before them. */
-    private void makeRoom() {
-        long largest = Collections.max(heldBytes.entrySet(), Map.Entry.comparingByValue())
-                .getKey();
-        byFile.getOrDefault(largest, Set.of()).stream()
-                .flatMap(stream -> stream.limits.keySet().stream())
-                .toList()
-                .forEach(this::stopHolding);
-    }
-
-    /** Once the file is whole, or no longer wanted. */
+    /** Once the file is whole, can never be, or is no longer wanted. */
     void release(long file) {
-        stopHolding(file);
-        byFile.remove(file);
-    }
-
-    private void stopHolding(long file) {
         for (Stream stream : byFile.getOrDefault(file, Set.of())) {
-            stream.limits.remove(file);
-            changed.add(stream);
+            if (stream.limits.remove(file) != null) changed.add(stream);
         }
-        byFile.replace(file, new LinkedHashSet<>());
-        allHeld -= heldBytes.getOrDefault(file, 0L);
-        heldBytes.remove(file);
+        byFile.remove(file);
     }
 
     List<Long> unfinishedFiles() {
@@ -99,15 +93,28 @@ final class PendingAcks {
     /** The acks that have become due, by stream. */
     Map<String, Long> take() {
         var due = new LinkedHashMap<String, Long>();
-        for (Stream stream : changed) {
-            long limit = stream.limits.isEmpty()
-                    ? stream.handled
-                    : stream.limits.firstEntry().getValue();
-            if (limit > stream.acknowledged) due.put(stream.label, limit);
-            stream.acknowledged = limit;
-            if (stream.limits.isEmpty()) streams.remove(stream.label);
-        }
+        for (Stream stream : changed) advance(stream, due);
         changed.clear();
+        while (allHeld > mostHeld) {
+            Stream largest = Collections.max(streams.values(), Comparator.comparingLong(it -> it.heldBytes));
+            for (long file : largest.limits.keySet())
+                requireNonNull(byFile.get(file)).remove(largest);
+            largest.limits.clear();
+            advance(largest, due);
+        }
         return due;
+    }
+
+    private void advance(Stream stream, Map<String, Long> due) {
+        long limit = stream.limits.isEmpty()
+                ? stream.handled
+                : stream.limits.firstEntry().getValue();
+        while (!stream.held.isEmpty() && stream.held.element().seq <= limit) {
+            Held held = stream.held.remove();
+            stream.heldBytes -= held.bytes;
+            allHeld -= held.bytes;
+            due.put(stream.label, held.seq);
+        }
+        if (stream.limits.isEmpty()) streams.remove(stream.label);
     }
 }

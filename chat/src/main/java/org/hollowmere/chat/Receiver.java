@@ -76,6 +76,16 @@ record Receiver(ChatFile file) {
         return file.history.find(sender.id(), post.id());
     }
 
+    /** Whether it is here already, has been erased, or is blocked. */
+    boolean needsNoRoom(Event.Message message) throws IOException {
+        Post post = postIn(message);
+        if (isRepeat(message.from(), post)) return true;
+        Optional<Contact> sender = file.book.withKey(message.from());
+        if (sender.isEmpty()) return false;
+        Optional<History.Message> begun = file.history.find(sender.get().id(), post.id());
+        return sender.get().blocked() || (begun.isPresent() && file.history.hasPart(begun.get(), post.part()));
+    }
+
     /** For a message that there is no room to file. Whoever it removes from a group must get no more of our words. */
     void heedRemovals(Event.Message message) throws IOException {
         Post post = postIn(message);

@@ -26,6 +26,11 @@ public interface Screen {
         return false;
     }
 
+    /** Whether a message stays unread until the program has acknowledged it, and not only until it is in the pipe. */
+    default boolean acknowledges() {
+        return false;
+    }
+
     /** Makes the lines of a message fit, so that none begins a row without the {@link #MARGIN}. */
     String layOut(String message);
 

@@ -49,7 +49,6 @@ final class Sender {
 
     /** Called in a later turn, when what it is told has been committed. */
     interface Listener {
-        void onStored(History.Message message) throws IOException, Problem;
 
         /** Not for a failure that only repeats the last one. */
         void onFailed(Contact person, String why) throws IOException, Problem;
@@ -141,9 +140,14 @@ final class Sender {
         stream.window.onStored(sent.bytes, took);
         line.onStored(sent.bytes, took);
         failures.remove(stream.person);
-        file.outbox.markStored(sent.message, stream.person, sent.part, until);
-        if (sent.part + 1 == sent.message.parts() && file.outbox.isStoredForAll(sent.message))
-            loop.post(() -> listener.onStored(sent.message));
+        if (!file.outbox.hasOutlivedItsStart(sent.message, stream.person, until)) {
+            file.outbox.markStored(sent.message, stream.person, sent.part, until);
+            return;
+        }
+        // A new stream sends the file from its start.
+        byLabel.remove(label);
+        byPerson.remove(stream.person);
+        line.onFailed(stream.window.inFlight(), false);
     }
 
     void onEnded(String label, String why) throws IOException {

@@ -26,11 +26,6 @@ final class StrangerQuota {
         this.book = book;
     }
 
-    /** It is given again all that has not been acknowledged. */
-    void beginConnection() {
-        deferred.clear();
-    }
-
     /** The file is measured once for each. */
     void beginBatch() {
         isFull = null;

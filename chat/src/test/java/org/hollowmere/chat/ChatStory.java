@@ -277,7 +277,9 @@ final class ChatStory implements Closeable {
 
     private void checkNothingIsLost() throws IOException {
         for (Written one : written.values()) {
-            if (!one.by.file.outbox.isStoredForAll(one.message)) continue;
+            List<Outbox.Delivery> deliveries = one.by.file.outbox.of(one.message);
+            if (deliveries.isEmpty() || deliveries.stream().anyMatch(it -> it.state() == Outbox.State.WAITING))
+                continue;
             for (User reader : one.readers) {
                 if (!reader.refused.contains(one.message.post()))
                     assertThat(reader.read)
@@ -286,7 +288,7 @@ final class ChatStory implements Closeable {
             }
         }
         for (User user : users) {
-            assertThat(user.chat().file.outbox.waitingMessages()).isZero();
+            assertThat(user.chat().file.outbox.waitingMessages()).isEmpty();
             if (!user.chat().awaitsFile()) assertThat(user.chat().atHosts()).isEmpty();
         }
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import org.hollowmere.chat.FakeDrops.Fate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupsTest extends ThreePeople {
     GroupsTest(@TempDir Path root) throws Exception {
@@ -153,5 +154,24 @@ class GroupsTest extends ThreePeople {
         ben.types("/now");
         assertThat(ada.awaits(1)).endsWith("leaving it.");
         assertThat(ben.types("/forget #desk")).startsWith("Erased");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/newcomer-writes-to-a-leaver.md", withExceptions = AssertionError.class)
+    void aNewcomerDoesNotWriteToSomeoneWhoHasLeftWhileTheFounderIsAway() throws Exception {
+        Person dan = person("dan");
+        ada.adds(dan);
+        dan.adds(ada);
+        ada.types("/group #desk ben cem");
+        cem.awaits(1);
+        ada.types("/group #desk ben cem dan");
+        drops.waitingAt(cem.card()).clear();
+        cem.types("/leave #desk");
+        ben.awaits(3);
+        dan.awaits(1);
+
+        dan.types("/to #desk", "Hello");
+
+        assertThat(drops.waitingAt(cem.card())).isEmpty();
     }
 }

@@ -53,6 +53,10 @@ final class FakeDrops implements Closeable {
     volatile boolean losesAcks;
     volatile long quota = 1 << 30;
     volatile long until = Instant.parse("2100-01-15T12:00:00Z").toEpochMilli();
+
+    /** For the next sends, in the place of {@link #until}. */
+    final Queue<Long> untils = new LinkedBlockingQueue<>();
+
     volatile boolean woken;
 
     /** Requests with this op, and those behind them, wait for a {@code wake} on any connection, as on a sleeping router. */
@@ -181,7 +185,8 @@ final class FakeDrops implements Closeable {
             store(request.text("to"), message);
         }
         var outcome = Json.object("event", fate == Fate.STORED ? "delivered" : "failed", "stream", stream, "seq", seq);
-        outcome.putAll(Json.object("until", until, "outcome", "unknown", "reason", "timeout"));
+        outcome.putAll(Json.object(
+                "until", Objects.requireNonNullElse(untils.poll(), until), "outcome", "unknown", "reason", "timeout"));
         if (fate == Fate.STORED_AND_ROUTER_KILLED) client.close();
         else write(client, outcome);
     }

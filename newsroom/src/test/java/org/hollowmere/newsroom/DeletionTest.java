@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.NewsroomRecord.Kind;
 import org.hollowmere.newsroom.rpc.Upload;
@@ -180,6 +181,8 @@ class DeletionTest {
     void butNotAtOneDuringTheirUpload() throws Exception {
         newsroom.confirm(source, "tip");
         newsroom.sync(ada);
+        newsroom.awaitCaughtUp();
+        var receiptMark = newsroom.recordsAt(1, Kind.DELETION);
         var check = new FutureTask<>(() -> newsroom.sync(ada));
         newsroom.network.tap = (_, _, request) -> {
             if (newsroom.parse(request) instanceof Request.PutChunk) check.run();
@@ -189,7 +192,7 @@ class DeletionTest {
 
         assertThat(check.get()).doesNotContain(Text.of("warning_unconfirmed_deletions"));
         newsroom.sync(ada);
-        assertThat(newsroom.recordsAt(1, Kind.DELETION)).isEmpty();
+        assertThat(newsroom.recordsAt(1, Kind.DELETION)).hasSize(1).isEqualTo(receiptMark);
     }
 
     private int replyWithFile() throws Exception {
@@ -222,5 +225,25 @@ class DeletionTest {
     private void startThirdHost() throws Exception {
         newsroom.start(3);
         newsroom.awaitCaughtUp();
+    }
+
+    @Test
+    void aStarredThreadGoesOnlyIfThatIsMeant(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            ThreadId thread = source.thread().id();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            ada.inbox().label(thread, labels -> labels.withStar(true));
+
+            assertThatThrownBy(() -> newsroom.connect(ada).delete(List.of(thread)))
+                    .hasMessageStartingWith(Text.of("problem_starred"));
+            assertThatThrownBy(() -> ada.delete(thread)).hasMessageStartingWith(Text.of("problem_starred"));
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+
+            assertThat(newsroom.connect(ada).delete(List.of(thread), true)).isTrue();
+            assertThat(FakeNewsroom.texts(ada)).isEmpty();
+        }
     }
 }

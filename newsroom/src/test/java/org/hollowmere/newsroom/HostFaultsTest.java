@@ -85,6 +85,7 @@ class HostFaultsTest {
             newsroom.stop(1);
             newsroom.loseDisk(2);
             newsroom.start(3);
+            newsroom.awaitState(2, Standing.State.EMPTY);
             assertThatThrownBy(() -> newsroom.sync(ada)).isInstanceOf(Problem.class);
             assertThat(newsroom.state(2)).isEqualTo(Standing.State.EMPTY);
             newsroom.start(1);

@@ -128,7 +128,7 @@ class JunkTest {
             });
             JournalistStore reopened = newsroom.unlock(root.resolve("Ada"));
             assertThat(newsroom.sync(reopened)).isEmpty();
-            assertThat(listed).hasValue(1);
+            assertThat(listed).as("the second tip, and its receipt mark").hasValue(2);
             assertThat(FakeNewsroom.texts(reopened)).containsExactlyInAnyOrder("first", "second");
         }
     }

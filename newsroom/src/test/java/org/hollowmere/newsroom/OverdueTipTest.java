@@ -24,6 +24,7 @@ import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.store.Polling;
+import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.rpc.Timeouts;
 import org.hollowmere.testing.Disks;
 import org.hollowmere.text.Text;
@@ -275,6 +276,53 @@ class OverdueTipTest {
         newsroom.releaseOverdue();
 
         awaitNoMail();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplyEndsAtItsDateThoughNoDeskChecksAgain(boolean hasFiles) throws Exception {
+        newsroom.send(source, "tip");
+        newsroom.sync(ada);
+        newsroom.connect(ada)
+                .reply(
+                        source.thread().id(),
+                        "reply",
+                        hasFiles ? List.of(FILE) : List.of(),
+                        Upload.ProgressListener.NONE);
+
+        moveTo(60);
+        awaitNoMail();
+    }
+
+    @Test
+    void butNotATipThatCameWithTheFetchBeforeIt() throws Exception {
+        newsroom.send(source, "tip");
+        newsroom.sync(ada);
+        Item unseen = sendAndGet();
+        newsroom.connect(ada).reply(source.thread().id(), "reply");
+
+        moveTo(60);
+        Polling.await("the others to go", () -> {
+            newsroom.host(1).store().expire();
+            return newsroom.itemsAt(1).size() <= 1;
+        });
+        assertThat(newsroom.itemsAt(1)).singleElement().returns(Records.idOf(unseen.id()), Holding::id);
+    }
+
+    @Test
+    void aRequestToColleaguesEndsAtItsDateToo() throws Exception {
+        sendJunk();
+        newsroom.send(source, "tip");
+        newsroom.sync(ada);
+        newsroom.connect(ada).delete(List.of(source.thread().id()));
+        newsroom.awaitCaughtUp();
+        assertThat(newsroom.itemsAt(1)).as("the junk, and the request").hasSize(2);
+
+        moveTo(60);
+        Polling.await("the request to go", () -> {
+            newsroom.host(1).store().expire();
+            return newsroom.itemsAt(1).size() == 1;
+        });
     }
 
     @Test

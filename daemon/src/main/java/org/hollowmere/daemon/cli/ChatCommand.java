@@ -67,6 +67,13 @@ final class ChatCommand implements Callable<Integer> {
     @Option(names = "--now", description = "Wake a sleeping router at the start, which shows that you are there.")
     private boolean now;
 
+    // Lets a bot that is stopped lose no message. Off because a program that never acknowledges would be given all its
+    // mail again at each start. Turn it on for any bot. See journal/bugs/guides-bot-deadlocks.md.
+    @Option(
+            names = "--ack",
+            description = "With --json: give a message again at each start, until the line {\"ack\": ID} has come.")
+    private boolean ack;
+
     @Mixin
     Output output = new Output();
 
@@ -83,6 +90,8 @@ final class ChatCommand implements Callable<Integer> {
     public Integer call() throws Problem {
         if (card && (to != null || count > 0))
             throw new Problem("--card only prints your own card.", "Run it without a name or --count.");
+        if (ack && (!output.isForPrograms() || card || text != null))
+            throw new Problem("--ack needs lines of JSON to read.", "Add --json, and leave out --card and the text.");
         Path root = data.directory().root();
         var account =
                 new Chat.Account(root, name, hosts == null ? null : ListenCommand.token(hosts), lock.lockAt(root));
@@ -99,7 +108,7 @@ final class ChatCommand implements Callable<Integer> {
                 || Optional.ofNullable(System.console())
                         .filter(Console::isTerminal)
                         .isEmpty()) {
-            Chat.run(account, errand, card ? new CardOnly(output) : new Pipes(output), files);
+            Chat.run(account, errand, card ? new CardOnly(output) : new Pipes(output, ack), files);
             return 0;
         }
         try (var screen = new TerminalScreen()) {
@@ -115,7 +124,7 @@ final class ChatCommand implements Callable<Integer> {
         private boolean hasAsked;
 
         CardOnly(Output output) {
-            super(output);
+            super(output, false);
         }
 
         @Override
@@ -157,10 +166,17 @@ final class ChatCommand implements Callable<Integer> {
         private static final int LONGEST_LINE = 1 << 20;
 
         final Output output;
+        private final boolean acknowledges;
         private boolean isBroken;
 
-        Pipes(Output output) {
+        Pipes(Output output, boolean acknowledges) {
             this.output = output;
+            this.acknowledges = acknowledges;
+        }
+
+        @Override
+        public boolean acknowledges() {
+            return acknowledges;
         }
 
         @Override

@@ -520,7 +520,7 @@ class RegressionStoriesTest {
 
     /** A hostile host can say that it has restarted too. */
     @Test
-    void aLoneHostThatHasRestartedGetsTheSourceNoMilderWarning() throws Exception {
+    void aLoneHostThatHasRestartedGetsNoTipEvenWithConsent() throws Exception {
         Log log = playWithTwoSources(
                 2,
                 new Begin(0, new Fault.Kill(0)),
@@ -530,7 +530,8 @@ class RegressionStoriesTest {
                 new Tip(1, 0, 1, 0),
                 DONE);
         assertThat(told(log, "source 1"))
-                .anyMatch(line -> line.matches(".*cannot check.*If that would put you in danger, come back later.*"));
+                .anyMatch(line -> line.matches(".*One server alone cannot check.*nothing was sent.*"))
+                .noneMatch(line -> line.contains("can open it"));
     }
 
     @Test

@@ -23,6 +23,12 @@ public final class Phrase {
     private static final int CHECK_BITS = WORDS * Words.BITS - RANDOM_BITS;
     private static final int ENTROPY_BYTES = 12;
 
+    /** The numbers that people put before a phrase's words are shorter. */
+    private static final Pattern AMOUNT = Pattern.compile("[0-9]{3,}");
+
+    /** The words around a phrase may be in the list too. */
+    private static final int RUNS_PER_PHRASE = 16;
+
     /** What is wrong with a phrase that someone typed. */
     public static final class Mistyped extends Exception {
         private static final long serialVersionUID = 1;
@@ -81,10 +87,25 @@ public final class Phrase {
         return parse(wordsOf(text));
     }
 
-    /** Whether a text has a whole phrase in it. Of other runs of nine of the list's words, one in 256 passes for one. */
+    /**
+     * Whether a text has a whole phrase in it. Of other runs of nine of the list's words one in 256 passes for one, and a ledger
+     * has hundreds. So a run counts only if it looks like a phrase, and a right checksum only among few runs.
+     */
     public static boolean isAnyIn(String text) {
-        List<String> words = wordsOf(text);
-        return IntStream.rangeClosed(WORDS, words.size()).anyMatch(end -> isPhrase(words.subList(end - WORDS, end)));
+        List<List<String>> runs = AMOUNT.splitAsStream(text)
+                .map(Phrase::wordsOf)
+                .flatMap(words ->
+                        IntStream.rangeClosed(WORDS, words.size()).mapToObj(end -> words.subList(end - WORDS, end)))
+                .filter(Phrase::looksRandom)
+                .toList();
+        long valid = runs.stream().filter(Phrase::isPhrase).count();
+        return valid > 0 && runs.size() <= valid * RUNS_PER_PHRASE;
+    }
+
+    /** One phrase in a million has fewer different words. */
+    private static boolean looksRandom(List<String> run) {
+        return run.stream().allMatch(word -> Collections.binarySearch(Words.ALL, word) >= 0)
+                && run.stream().distinct().count() >= WORDS - 2;
     }
 
     /** Whether a text has all but two of these words close together, in any order, or all with no spaces. The rest could be guessed. */

@@ -133,7 +133,8 @@ public final class Inbox {
 
     private long bytesFetched(Entry tip) {
         try {
-            return attachments.bytesFetched(requireNonNull(tip.files()));
+            FilesLink files = tip.files();
+            return files == null ? 0 : attachments.bytesFetched(files);
         } catch (IOException _) {
             return 0;
         }
@@ -233,6 +234,10 @@ public final class Inbox {
                         entry.arrival() <= index.labelsOf(entry.thread()).listedUpTo());
     }
 
+    synchronized boolean isStarred(ThreadId thread) {
+        return index.labelsOf(thread).starred();
+    }
+
     /** Erases the threads and their files here, and keeps only the tombstones that the hosts must be given. */
     synchronized void delete(Set<ThreadId> threads) throws IOException {
         List<Entry> entries = index.entries()
@@ -304,7 +309,7 @@ public final class Inbox {
     synchronized Set<ThreadId> deleteAsShown(Map<ThreadId, Long> shown, boolean evenIfStarred) throws IOException {
         Set<ThreadId> unchanged = threads().stream()
                 .filter(thread -> thread.lastArrival() == shown.getOrDefault(thread.id(), -1L))
-                .filter(thread -> evenIfStarred || !thread.labels().starred())
+                .filter(thread -> evenIfStarred || !isStarred(thread.id()))
                 .map(ThreadSummary::id)
                 .collect(Collectors.toSet());
         delete(unchanged);

@@ -169,7 +169,7 @@ public final class JournalistStore implements AutoCloseable {
     }
 
     public void delete(ThreadId thread) throws Problem {
-        delete(Set.of(thread));
+        delete(Set.of(thread), false);
     }
 
     /** A deletion stands even if its copies could not be overwritten, so call this before saying that it is erased. */
@@ -177,10 +177,11 @@ public final class JournalistStore implements AutoCloseable {
         if (vault.mayHoldDeletedRecords()) throw Text.problem("not_erased");
     }
 
-    /** Erases threads here, unless one has a letter that was never shown. {@link HostSync} tells the hosts. */
-    void delete(Set<ThreadId> threads) throws Problem {
+    /** Erases threads here, unless one is starred, or has a letter that was never shown. {@link HostSync} tells the hosts. */
+    public void delete(Set<ThreadId> threads, boolean evenIfStarred) throws Problem {
         try {
             synchronized (inbox) {
+                if (!evenIfStarred && threads.stream().anyMatch(inbox::isStarred)) throw Text.problem("starred");
                 if (!inbox.hasShown(threads)) throw Text.problem("unread");
                 inbox.delete(threads);
             }

@@ -35,7 +35,7 @@ final class Repeats {
     }
 
     /** A source cannot see a tip that was deleted, though it had arrived. So one that follows it is new. */
-    private record Kind(long fingerprint, boolean deleted) {}
+    private record Kind(long fingerprint, boolean hasFiles, boolean deleted) {}
 
     private static final class Group {
         final List<Entry> entries = new ArrayList<>();
@@ -97,7 +97,7 @@ final class Repeats {
         var latest = new HashMap<Kind, Group>();
         var groups = new ArrayList<Group>();
         for (Entry entry : ordered) {
-            var kind = new Kind(entry.fingerprint(), entry.has(Mark.DELETED_ELSEWHERE));
+            var kind = new Kind(entry.fingerprint(), entry.attachments() > 0, entry.has(Mark.DELETED_ELSEWHERE));
             Group group = latest.get(kind);
             if (group == null || !group.isRepeatedBy(entry)) group = new Group();
             if (entry.fingerprint() != 0) latest.put(kind, group);

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.hollowmere.newsroom.format.FetchMark;
+import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.RosterEntry;
@@ -46,7 +48,7 @@ record Retention(JournalistStore desk, HostGroup hosts) {
      * Releases the letters that the desk has with their files, which also ends the hosts' daily notice. One that it cannot open
      * is never released: nothing tells junk from a tip for a colleague, a removed desk or a backup.
      */
-    void release(Roster roster) throws Problem, IOException {
+    void release(Roster roster, Predicate<ItemId> among) throws Problem, IOException {
         Inbox inbox = desk.inbox();
         Today today = hosts.today();
         Set<ItemId> lackingFiles = inbox.lackingFiles(today.earliest()).stream()
@@ -58,7 +60,7 @@ record Retention(JournalistStore desk, HostGroup hosts) {
                 case OPENED, NOT_RECORDED -> !lackingFiles.contains(id) && !inbox.mayBeUnopened(id);
                 case UNOPENED, RELEASED, DELETED -> false;
             };
-            if (isDue) released.put(id, seen.as(State.RELEASED));
+            if (isDue && among.test(id)) released.put(id, seen.as(State.RELEASED));
         });
         var marks = new ArrayList<NewsroomRecord>();
         released.forEach((id, seen) -> marks.add(mark(roster, id, seen.expires(), today)));
@@ -66,6 +68,12 @@ record Retention(JournalistStore desk, HostGroup hosts) {
             released.keySet().removeIf(id -> inbox.seen().isIn(State.DELETED, id));
             inbox.seen().put(released);
         }
+    }
+
+    /** One of our own, which no desk may come to fetch. */
+    void releaseErasure(Roster roster, Item erasure) throws Problem {
+        if (roster.hiringOf(desk.profile().journalist().id()).isEmpty()) return;
+        var _ = hosts.write(List.of(mark(roster, erasure.id(), erasure.header().expires(), hosts.today())));
     }
 
     /** A mark outlasts these tombstones, and then shows that a host which lacks the letter has erased it. */

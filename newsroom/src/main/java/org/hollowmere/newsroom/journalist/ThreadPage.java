@@ -96,8 +96,6 @@ final class ThreadPage implements AutoCloseable {
         int copies = session.connected().reply(thread, text, files, listener);
         receipt.set(
                 HostSync.describeReceipts(copies) + (files.isEmpty() ? "" : " " + new JoinedFiles(files).describe()));
-        // This keeps hosts from taking the reply for mail that nobody has seen.
-        Thread.startVirtualThread(session::check);
         try {
             draft.onSent(text);
             inbox.label(thread, labels -> labels.withDraft(labels.draft(), false));

@@ -8,9 +8,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.hollowmere.newsroom.format.Phrase;
 import org.hollowmere.text.Text;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PhrasesTest {
     private static final Phrase OWN = Phrase.generate(new Random(1));
@@ -53,6 +57,24 @@ class PhrasesTest {
         String apart = WORDS.replace(" ", " is one word of a rather long sentence about ");
         assertThatCode(() -> Phrases.checkNotIn(apart, Optional.of(OWN))).doesNotThrowAnyException();
         assertThatCode(() -> Phrases.checkNotIn("", Optional.of(OWN))).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, '2026-03-14 %s 4100'", "2048, '2026-03-14 %s 4100'", "6, '14/3 %s 41.50'", "2048, %s"})
+    void aLedgerOrAListOfWordsPasses(int kinds, String row) {
+        var random = new Random(kinds);
+        List<String> words = Stream.generate(
+                        () -> Phrase.generate(random).revealText().split(" ", -1)[0])
+                .limit(kinds)
+                .toList();
+        for (int ledgers = 0; ledgers < 20; ledgers++) {
+            String ledger = random.ints(600, 0, kinds)
+                    .mapToObj(kind -> row.formatted(words.get(kind)))
+                    .collect(Collectors.joining("\n"));
+            assertThatCode(() -> Phrases.checkNotIn(ledger, Optional.of(OWN))).doesNotThrowAnyException();
+            assertRefused(ledger + "\n" + WORDS, Optional.of(OWN));
+            if (!row.equals("%s")) assertRefused(ledger + "\n" + WORDS, Optional.empty());
+        }
     }
 
     private static void assertRefused(String message, Optional<Phrase> own) {

@@ -1,0 +1,120 @@
+package org.hollowmere.chat;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.chat.SimulatedChat.Letter;
+import org.hollowmere.store.platform.Disk;
+import org.hollowmere.store.platform.Platform;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ben's disk has 4 MiB. It notes the most that his file and its journal have taken, which is when the journal is synced. */
+class FullDiskTest {
+    private static final long DISK_BYTES = 4 << 20;
+
+    private final Map<String, List<Letter>> drops = new HashMap<>();
+    private final Path root;
+    private final Path disk;
+    private long peak;
+
+    FullDiskTest(@TempDir Path root) {
+        this.root = root;
+        disk = root.resolve("ben");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/delete 1", "/forget ada"})
+    void aFileWaitsForRoomWhichErasingMakesAndATextPassesIt(String erasing) throws Exception {
+        Path ledger = Files.write(root.resolve("ledger.bin"), new byte[2 << 20]);
+        onSmallDisk((ada, ben) -> {
+            ada.type("/file " + ledger, "/file " + ledger, "Leave the flat now.");
+            assertThat(carry(ada, ben)).containsExactly("ledger.bin", "Leave the flat now.");
+            assertThat(ben.atHosts()).isNotEmpty();
+
+            assertThat(ben.type(erasing)).isTrue();
+            ben.restart();
+
+            // What had begun to come from someone who is forgotten has been erased too.
+            assertThat(carry(ada, ben)).hasSize(erasing.equals("/delete 1") ? 1 : 0);
+            assertThat(ben.atHosts()).isEmpty();
+        });
+    }
+
+    @Test
+    void longTextsCanBeErasedToo() throws Exception {
+        onSmallDisk((ada, ben) -> {
+            for (int n = 0; n < 80; n++) ada.type("x".repeat(Post.MAX_TEXT_BYTES));
+            int first = carry(ada, ben).size();
+
+            assertThat(ben.type("/forget ada")).isTrue();
+            ben.restart();
+
+            assertThat(first).isLessThan(80);
+            assertThat(carry(ada, ben)).hasSize(80 - first);
+        });
+    }
+
+    @FunctionalInterface
+    private interface Story {
+        void play(SimulatedChat ada, SimulatedChat ben) throws Exception;
+    }
+
+    private void onSmallDisk(Story story) throws Exception {
+        ScopedValue.where(Platform.SIMULATED, platformWithSmallDisk()).call(() -> {
+            try (var ada = new SimulatedChat(root.resolve("ada/chat.db"), FakeDrops.cardOf("ada"), drops);
+                    var ben = new SimulatedChat(disk.resolve("chat.db"), FakeDrops.cardOf("ben"), drops)) {
+                ada.type("/add ben " + ben.card.drop());
+                ben.type("/add ada " + ada.card.drop());
+                story.play(ada, ben);
+            }
+            return true;
+        });
+        assertThat(peak).isBetween(DISK_BYTES / 2, DISK_BYTES);
+    }
+
+    /** Returns what Ben is shown whole. */
+    private static List<String> carry(SimulatedChat ada, SimulatedChat ben) throws IOException {
+        while (!ada.accepted.isEmpty()) ada.settle(ada.accepted.getFirst(), true, true);
+        var shown = new ArrayList<String>();
+        for (Letter letter : ben.unfetched()) {
+            for (History.Message message : ben.fetch(letter, true))
+                shown.add(message.whole() ? message.text() : "a part");
+        }
+        return shown;
+    }
+
+    private Platform platformWithSmallDisk() {
+        Platform real = Platform.current();
+        Disk small = proxy(Disk.class, (_, method, values) -> {
+            boolean isSmall = values[values.length - 1] instanceof Path path && path.startsWith(disk);
+            if (isSmall && method.getName().equals("freeSpace")) return Math.max(0, DISK_BYTES - used());
+            if (isSmall && values[0] instanceof FileChannel) peak = Math.max(peak, used());
+            return method.invoke(real.disk(), values);
+        });
+        return proxy(
+                Platform.class,
+                (_, method, values) -> method.getName().equals("disk") ? small : method.invoke(real, values));
+    }
+
+    private long used() throws IOException {
+        try (var files = Files.list(disk)) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
+        }
+    }
+
+    private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+}
