@@ -22,5 +22,8 @@ Without files there was nothing to give up: [that was accepted](doubled-tip.md),
 | A note before it, with a tag of the text, as files have | Two more round trips before every tip, and the phrase could test guesses at the words while the note lasts |
 | The desk joins any equal texts | A source who answers "yes" twice means both |
 
+**What the mark then showed.** A host with an old disk listed it to a journalist who had left, and so gave him the box of a provisional tip. The tombstone of a note had always done the same.
+Such a host now lists no tombstones to desks either, until it has copied from one that serves. `RemovedJournalistTest` caught it.
+
 **What it costs.** A second, and two round trips, after each receipt, while the page says to keep it open. One more tombstone on the hosts for each text, which counts towards the hourly rise of their price.
 If a tab is closed while it is in the background, the phrase opens that tip's files for up to four days. If a mark cannot be stored, or an earlier version sent the tip, the same words once more are shown as a repeat.

@@ -233,7 +233,7 @@ class DamagedHostTest {
             String box =
                     sql(newsroom, "SELECT hex(box) FROM records WHERE " + MAIL).getFirst();
             flipLastBit(newsroom, "by_box", box);
-            String find = "SELECT count(*) FROM records INDEXED BY by_box WHERE box = x'" + box + "'";
+            String find = "SELECT count(*) FROM records INDEXED BY by_box WHERE box = x'" + box + "' AND " + MAIL;
             assertThat(sql(newsroom, find)).containsExactly("0");
 
             newsroom.start(1);

@@ -125,8 +125,10 @@ public final class NewsroomPolicy implements Policy {
                 || (isOnlyOf(IN_BOXES, selection) && !selection.boxes().isEmpty())) return Optional.of(selection);
         if (!roster.admitDesk(caller, credential)) return Optional.empty();
         // An old disk's roster may still name someone who has left, and who can open a provisional letter.
+        // The tombstone of its note, or its receipt mark, would give them its box.
         List<Integer> kinds = selection.kinds().stream()
-                .filter(kind -> isVouchedFor || kind != Kind.PROVISIONAL_LETTER.ordinal())
+                .filter(kind ->
+                        isVouchedFor || (kind != Kind.PROVISIONAL_LETTER.ordinal() && kind != Kind.DELETION.ordinal()))
                 .toList();
         return Optional.of(new Selection(kinds, selection.boxes(), selection.inline()));
     }
