@@ -452,6 +452,7 @@ def read_reply(phrase):
         keeps_what_is_typed_while_the_program_is_silent(page, UNSENT)
         page.type("#text", MARKUP)
         page.press("#send")
+        page.wait(lambda: "It had no files" in page.find("#receipt").text)
         page.expect("It had no files")
         page.type("#text", UNSENT)
         page.attach(QUESTIONS)
