@@ -19,10 +19,10 @@ So it seals to Ben in both cases, or sends nothing in both. No design that sends
 | Seal each slot again to the silent hosts | The tip is unreadable until that host is back, and for good if it is replaced |
 | A peer's recent signature on the roster | A lone host has one only in the first minutes of an outage |
 
-**Cure.** Nothing is sealed unless two hosts with used disks show the roster, whatever the source agrees to. The page has no box to tick then, and says to come back later. So no single fault, whether an old disk or a liar, brings a journalist back.
+**Cure.** Nothing is sealed unless two hosts show the roster, whatever the source agrees to. The page has no box to tick then, and says to come back later. So no single fault, whether an old disk or a liar, brings a journalist back.
 
 It was built once before, in "Seal no tip on one host's word, even with consent", and taken back, because `--send-unchecked` had been released. It was then closed twice as a risk to which the source consents. But consent to a warning is not a fix.
-That commit also sealed if one host served and the other had a new disk. This does not, since such a disk has only what the first host gave it.
+A new disk counts as the second beside a host that serves. Leaving that out was tried first, but a newsroom whose second host is dead could then not reopen by adding a third, which T19 promises.
 
 **What it costs.** No tip can be sent while one of two hosts is down, or two of three. The search's stories have up to three faults at once. When they were counted for that decision, 37% of tips could not be sent with two hosts under this rule, against 8%, and 17% against 5% with three.
 That was not counted again. A source who cannot come back loses the tip. A newsroom of two hosts should add a third. A script's `--send-unchecked` no longer sends then.

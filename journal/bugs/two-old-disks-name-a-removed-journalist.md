@@ -6,7 +6,7 @@
 **Found by** reading, when [sealing on one host's word](tip-sealed-on-one-hosts-word.md) was ended. The test shows it.
 
 **How it shows.** Ben is removed. Of three hosts one is down, and two have disks from before the removal. A source is told that the list cannot be checked, consents, and the tip is sealed to Ben too.
-If one of the two is hostile and says that it serves, a warning is all that the source gets. Honest hosts do not give Ben the tip.
+If one of the two is hostile and says that it serves, a warning is all that the source gets. A liar can also give its roster to a host that has lost its disk, and a source who consents then seals to Ben. Honest hosts do not give Ben the tip.
 
 **The cure that is left** is to seal only when two hosts serve. Then no tip could be sent while one host of three is down and another has merely restarted, which are two ordinary faults, and which T19 promises against.
 It becomes cheap once [a restarted host can serve with one peer](store-gave-up-two-claims.md). Provisional tips, their warnings and `--send-unchecked` can then all go.

@@ -2,6 +2,7 @@ package org.hollowmere.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import org.hollowmere.attachment.Attachment;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
@@ -79,6 +81,22 @@ class OneHostTest {
                 .isTrue();
         newsroom.sync(ada);
         assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+    }
+
+    @Test
+    void aHostThatIsAddedMeanwhileIsASecond() throws Exception {
+        newsroom.stop(2);
+        newsroom.start(newsroom.admin.addHost());
+        var _ = catchThrowable(newsroom::publish);
+        Polling.await(
+                "it to have the keys",
+                () -> !newsroom.recordsAt(3, NewsroomRecord.Kind.PREKEY).isEmpty());
+        SourceSession visit = newsroom.visitWithoutReading(source);
+        assertThat(visit.needsConsent()).isTrue();
+        visit.allowProvisional(true);
+
+        assertThat(visit.send("tip", List.of(), Upload.ProgressListener.NONE).readers())
+                .containsExactly("Ada");
     }
 
     @Test

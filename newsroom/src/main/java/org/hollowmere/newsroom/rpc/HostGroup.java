@@ -318,6 +318,9 @@ public final class HostGroup {
         boolean hasTwo = last.complete().assurance().isAtLeast(Assurance.TWO_HOSTS);
         if (!hasTwo && found.isEmpty()) throw whyNot(last.complete());
 
+        boolean isSeconded =
+                hasTwo || (anyServes(last.complete()) && found.values().stream().anyMatch(each -> each.holders() > 1));
+
         var shared = new ArrayList<NewsroomRecord>();
         var lone = new ArrayList<NewsroomRecord>();
         found.values().forEach(each -> (each.holders() > 1 ? shared : lone).add(records.open(each.entry())));
@@ -342,10 +345,10 @@ public final class HostGroup {
                         ? whyNot(last.complete())
                         : Text.problem(anyServes(last.complete()) ? "no_roster" : "catching_up"));
         if (learn(directory.roster()).terms().number() < oldestRoster) throw Text.problem("old_roster");
-        if (hasTwo) return new DirectoryView(directory, week, last.complete(), !unproved.isEmpty());
+        if (isSeconded) return new DirectoryView(directory, week, last.complete(), !unproved.isEmpty(), true);
         shared.addAll(unproved);
         return new DirectoryView(
-                NewsroomRecord.directoryOf(newsroom(), shared).orElseThrow(), week, last.complete(), false);
+                NewsroomRecord.directoryOf(newsroom(), shared).orElseThrow(), week, last.complete(), false, false);
     }
 
     private static boolean isHiring(NewsroomRecord record) {
