@@ -15,7 +15,7 @@ Without files there was nothing to give up: [that was accepted](doubled-tip.md),
 
 - The page shows the receipt first. The program goes on only when the page has been visible with it for a second, so a tab that is frozen or in the background keeps the note.
 - A tip without files gets a *receipt mark* at that point. The next tip says in its `seen` if the last one had none, and a desk shows two such tips with equal words as one, with how often it was sent. It keeps both.
-- A later visit says that the message has arrived, if two hosts confirm it.
+- A later visit says that the message has arrived, if two hosts confirm it. For a text alone [it also says which](lost-tip-is-said-to-have-arrived.md).
 
 | option that lost, for a text alone | why |
 | --- | --- |

@@ -84,7 +84,7 @@ for (const files of [[], [notes]]) {
       await threadWith(words);
       const letters = rowsOf(await onDesk(testnet, "read", thread, "--json", "--to", temporaryFolder()));
       assert.deepEqual(letters.map((letter) => [letter.text, letter.files.length]), [[words, files.length]]);
-      assert.match(greeting, /has arrived\. Do not send it again/);
+      assert.match(greeting, files.length > 0 ? /has arrived\. Do not send it again/ : /has arrived, and is your number 1\./);
       assert.doesNotMatch(`${greeting} ${farewell}`, /write your message again/);
     });
   }

@@ -74,6 +74,23 @@ class LeftTabTest {
         assertThat(shown()).containsExactly("tip");
     }
 
+    /** A later text that reached no host leaves no trace, so the same is said whether or not there was one. */
+    @Test
+    void aTextThatHasArrivedIsNotCalledTheSourcesLast() throws Exception {
+        newsroom.send(source, "first");
+        sendAndLeave("second");
+        SourceSession visit = newsroom.visit(source);
+        assertThat(visit.describeArrival())
+                .get()
+                .asString()
+                .contains("your number 2", "If you began another after it, that one may not have")
+                .doesNotContain("Do not send");
+
+        newsroom.stop(2);
+        assertThatThrownBy(() -> visit.send("third", List.of(), QUIET)).isInstanceOf(Problem.class);
+        assertThat(visit.describeArrival()).isEmpty();
+    }
+
     @Test
     void theSameWordsAfterAReceiptAreAnotherTip() throws Exception {
         sendAndLeave("yes");
