@@ -12,6 +12,6 @@
 **Cure.** The bound counts all that waits for its ack, by stream. And a file is not held at all if its parts [say that its first has expired](expired-message-leaves-no-gap.md), and that one is not here.
 That the last part has come is not enough, since the first ones may be in a stream that has yet to come.
 
-**The sender's side** was a lead from reading, which a test showed. A chat that stayed open for a month in mid-file went on after its first parts had expired, and called the file stored. It now sends it from the start.
+The sender had [a fault of the same kind](slept-file-is-called-stored.md).
 
 **What it costs.** About 40 bytes of memory for each message that waits.

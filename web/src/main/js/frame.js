@@ -2,6 +2,8 @@
 
 const { scripts, navigate, save } = frameElement.browser;
 
+const SAVE_AGAIN_MILLIS = 10_000;
+
 const SCRIPTS = {
   "page.js": () => import("pages/page.js"),
   "composer.js": () => import("pages/composer.js"),
@@ -21,8 +23,20 @@ addEventListener("click", (event) => {
   const link = event.target.closest("a[href]");
   if (!link || event.defaultPrevented) return;
   event.preventDefault();
-  (link.hasAttribute("download") ? save : navigate)(link.getAttribute("href"));
+  if (link.hasAttribute("download")) saveOnce(link);
+  else navigate(link.getAttribute("href"));
 });
+
+// A phone may show nothing of a download, and each tap would leave another copy on it.
+async function saveOnce(link) {
+  if (link.ariaDisabled) return;
+  link.ariaDisabled = "true";
+  const status = link.parentElement.querySelector("[role=status]");
+  status.textContent = status.dataset.saving;
+  const isSaved = await save(link.getAttribute("href")).catch(() => false);
+  status.textContent = isSaved ? status.dataset.saved : "";
+  setTimeout(() => { link.ariaDisabled = null; }, isSaved ? SAVE_AGAIN_MILLIS : 0);
+}
 
 (async () => {
   for (const name of scripts) await SCRIPTS[name]();

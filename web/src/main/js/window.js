@@ -69,15 +69,16 @@ async function navigate(address, options) {
   else if (!inFrame("#text")) fail();
 }
 
-// A file that breaks off is never saved. The page says why.
+// Says whether it has saved the file. One that breaks off is never saved, and the page says why.
 async function save(address) {
   const answer = await request(address).catch(() => undefined);
-  if (!answer?.ok) return;
+  if (!answer?.ok) return false;
   const link = document.createElement("a");
   link.download = decodeURIComponent(answer.headers.get("Content-Disposition").split("''")[1]);
   link.href = URL.createObjectURL(await answer.blob());
   link.click();
   setTimeout(() => URL.revokeObjectURL(link.href), SAVE_MILLIS);
+  return true;
 }
 
 function fail() {
@@ -105,7 +106,8 @@ function start() {
   const network = JSON.parse(document.getElementById("network").textContent);
   // A frame that is showing has its own way to say that the program has ended, and to keep what was typed.
   server = startServer({ ...network, invitation: takeInvitation() }, () => frame || fail());
-  addEventListener("beforeunload", (event) => { if (inFrame("#call") || inFrame("#text")?.value) event.preventDefault(); });
+  // Nothing outlasts the tab: neither the invitation from its link, nor a phrase, nor a file.
+  addEventListener("beforeunload", (event) => { if (inFrame("#quit") && inFrame("textarea#invitation")?.value !== "") event.preventDefault(); });
   document.addEventListener("visibilitychange", keepAwakeIfBusy);
   addEventListener("pagehide", () => {
     server.stop();

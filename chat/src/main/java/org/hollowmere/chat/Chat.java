@@ -42,6 +42,9 @@ public final class Chat {
     public interface FilePreparer {
         /** What is to be sent of a file. */
         Attachment prepare(Path file) throws Problem;
+
+        /** Once that has been copied to the history, or refused. */
+        default void release() {}
     }
 
     /** What lasts as long as one connection to the router. */

@@ -282,7 +282,11 @@ final class Commands {
 
     private void attach(Contact to, Path path) throws IOException, Problem {
         Composer.checkLength(LocalFile.of(path).length());
-        composer.attach(to, files.prepare(path));
+        try {
+            composer.attach(to, files.prepare(path));
+        } finally {
+            files.release();
+        }
     }
 
     private void save(History.Message message, Path folder) throws Problem {

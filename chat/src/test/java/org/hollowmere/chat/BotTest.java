@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.Map;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.hollowmere.attachment.Attachment;
+import org.hollowmere.attachment.LocalFile;
 import org.hollowmere.chat.FakeDrops.Fate;
 import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +61,33 @@ class BotTest extends ThreePeople {
         drops.waitsForWake = "send";
 
         assertThat(ada.typesUntil("[1] Received by ben.")).containsOnlyOnce("[1] ");
+    }
+
+    @Test
+    void theCopyOfEachFileIsFreedOnceItIsInTheHistory() throws Exception {
+        Path file = Files.writeString(root.resolve("notes.txt"), "Notes");
+        var steps = new ArrayList<String>();
+        var screen = new Person.FakeScreen(false);
+        screen.type("/to ben", "/file " + file, "/file " + file, Person.FakeScreen.END);
+
+        Chat.run(
+                new Chat.Account(ada.data(), "chat", null, ada.lock()),
+                new Chat.Errand(null, null, 0, false),
+                screen,
+                new Chat.FilePreparer() {
+                    @Override
+                    public Attachment prepare(Path path) throws Problem {
+                        steps.add("copied");
+                        return LocalFile.of(path);
+                    }
+
+                    @Override
+                    public void release() {
+                        steps.add("freed");
+                    }
+                });
+
+        assertThat(steps).containsExactly("copied", "freed", "copied", "freed");
     }
 
     private static String ack(Map<String, ?> event) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.hollowmere.attachment.Attachment;
 import org.hollowmere.chat.Chat;
 import org.hollowmere.chat.Screen;
 import org.hollowmere.client.Json;
@@ -101,7 +102,17 @@ final class ChatCommand implements Callable<Integer> {
                     "Start one with `hollowmere router`, or name its directory with --data.");
         }
         var errand = new Chat.Errand(to, text == null ? null : Prompts.message(text), count, now);
-        Chat.FilePreparer files = fileOptions::prepareWithoutAsking;
+        var files = new Chat.FilePreparer() {
+            @Override
+            public Attachment prepare(Path file) throws Problem {
+                return fileOptions.prepareWithoutAsking(file);
+            }
+
+            @Override
+            public void release() {
+                fileOptions.release();
+            }
+        };
         if (card
                 || output.isForPrograms()
                 || text != null

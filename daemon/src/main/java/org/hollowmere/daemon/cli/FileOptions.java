@@ -17,6 +17,7 @@ import org.hollowmere.cleaner.formats.Finding;
 import org.hollowmere.newsroom.attachment.JoinedFiles;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.Text;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** For a command that sends files. Unless told otherwise it sends cleaned copies, under neutral names. */
@@ -53,6 +54,9 @@ final class FileOptions {
                             + " `share` also sends the original of one that cannot be cleaned.")
     private List<Path> allowed = new ArrayList<>();
 
+    private final List<Screening> screened = new ArrayList<>();
+    private @Nullable MetadataCleaner sharedCleaner;
+
     /** Fails if a file is held back, and nobody at the terminal agrees. The cleaned copies last until the process ends. */
     List<Attachment> prepare(List<Path> paths, Output output) throws Problem {
         return prepare(paths, output, FileOptions::agreesAtTerminal);
@@ -66,6 +70,20 @@ final class FileOptions {
 
     boolean keepsNames() {
         return keepNames;
+    }
+
+    /** For a command that stays open. Frees the copies that it has prepared, which cannot be read afterwards. */
+    void release() {
+        screened.forEach(Screening::close);
+        screened.clear();
+    }
+
+    private MetadataCleaner cleaner() {
+        if (sharedCleaner == null) {
+            sharedCleaner = new MetadataCleaner();
+            Runtime.getRuntime().addShutdownHook(new Thread(sharedCleaner::close));
+        }
+        return sharedCleaner;
     }
 
     /** For a command that has another use for the terminal. */
@@ -92,8 +110,7 @@ final class FileOptions {
     }
 
     private List<Attachment> screenAll(List<LocalFile> originals, Output output, Rules rules) throws Problem {
-        var cleaner = new MetadataCleaner();
-        Runtime.getRuntime().addShutdownHook(new Thread(cleaner::close));
+        MetadataCleaner cleaner = cleaner();
         var budget = new CopyBudget(rules.copyBytes);
         var all = new ArrayList<Screening>();
         var found = new ArrayList<>(rules.namesLeftOut);
@@ -101,6 +118,7 @@ final class FileOptions {
             for (LocalFile original : originals) {
                 budget.makeRoom();
                 Screening screening = budget.keep(screen(original, cleaner), () -> screen(original, cleaner));
+                screened.add(screening);
                 if (!keepMetadata) tell(original, screening, output, rules);
                 all.add(screening);
                 found.addAll(screening.findings());

@@ -17,9 +17,8 @@ import picocli.CommandLine.Spec;
         description =
                 "Run hosts, desks and sources under random faults in virtual time, and check all that people are told.")
 public final class NewsroomSearch implements Callable<Integer> {
-    private static final Search<Step> SEARCH = new Search<>(
-            seed -> RandomStory.draw(seed).steps(),
-            (seed, steps) -> StoryRun.run(RandomStory.draw(seed).with(steps)));
+    private final Search<Step> search = new Search<>(
+            seed -> draw(seed).steps(), (seed, steps) -> StoryRun.run(draw(seed).with(steps)));
 
     @Spec
     @SuppressWarnings("NullAway.Init")
@@ -39,6 +38,11 @@ public final class NewsroomSearch implements Callable<Integer> {
     @Option(names = "--shrink", description = "First remove every step that is not needed to break the same rule.")
     boolean shrink;
 
+    // Finds what goes wrong when a step comes days or years after the last. Off because it changes each seed's story.
+    // Turn it on for a second batch. See journal/decisions/newsroom-absences.md.
+    @Option(names = "--absences", description = "Let days to years pass between some steps, and during uploads.")
+    boolean absences;
+
     @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
     int threads = Runtime.getRuntime().availableProcessors();
 
@@ -48,9 +52,13 @@ public final class NewsroomSearch implements Callable<Integer> {
         return (seeds > 0 ? search(out) : tell(out)) ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
+    private Story draw(long seed) {
+        return absences ? RandomStory.drawWithAbsences(seed) : RandomStory.draw(seed);
+    }
+
     private boolean tell(PrintWriter out) throws IOException, InterruptedException {
-        Story drawn = RandomStory.draw(firstSeed);
-        Story story = shrink ? drawn.with(SEARCH.shrunk(firstSeed)) : drawn;
+        Story drawn = draw(firstSeed);
+        Story story = shrink ? drawn.with(search.shrunk(firstSeed)) : drawn;
         Log log = StoryRun.run(story);
         out.println(story);
         log.lines().forEach(out::println);
@@ -58,8 +66,9 @@ public final class NewsroomSearch implements Callable<Integer> {
     }
 
     private boolean search(PrintWriter out) throws InterruptedException, ExecutionException {
-        int failed = SEARCH.run(firstSeed, seeds, threads, out);
-        if (failed > 0) out.println("To see why: ./hollowmere lab newsroom --shrink --seed N");
+        int failed = search.run(firstSeed, seeds, threads, out);
+        if (failed > 0)
+            out.println("To see why: ./hollowmere lab newsroom --shrink --seed N" + (absences ? " --absences" : ""));
         return failed == 0;
     }
 }

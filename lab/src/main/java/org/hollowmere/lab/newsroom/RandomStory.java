@@ -23,6 +23,8 @@ final class RandomStory {
     private static final List<Duration> CLOCK_ERRORS =
             List.of(Duration.ofMinutes(50), Duration.ofDays(3), Duration.ofDays(45), Duration.ofDays(400));
 
+    private static final int LONGEST_ABSENCE_DAYS = 730;
+
     private final RandomGenerator random;
 
     private RandomStory(long seed, String purpose) {
@@ -32,6 +34,34 @@ final class RandomStory {
     static Story draw(long seed) {
         Story story = new RandomStory(seed, "newsroom story").story(seed);
         return story.with(new RandomStory(seed, "episodes").withEpisodes(story.steps()));
+    }
+
+    /** The same story, in which everyone is away for days or years between some steps, whatever they are in the middle of. */
+    static Story drawWithAbsences(long seed) {
+        Story story = draw(seed);
+        return story.with(new RandomStory(seed, "absences").withAbsences(story.steps()));
+    }
+
+    private List<Step> withAbsences(List<Step> drawn) {
+        var steps = new ArrayList<>(drawn);
+        for (int left = random.nextInt(1, 4); left > 0; left--)
+            steps.add(random.nextInt(steps.size() + 1), new Step.Skip(24 * logUniform(2, LONGEST_ABSENCE_DAYS)));
+        // An upload is too short to be met by chance.
+        if (oneIn(2)) {
+            Step upload = oneIn(4)
+                    ? new Step.Reply(anyone(), anyone(), 4 * Manifest.CHUNK)
+                    : new Step.Tip(anyone(), 4 * Manifest.CHUNK, 2, 0);
+            steps.addAll(
+                    random.nextInt(steps.size() / 2 + 1),
+                    List.of(
+                            new Step.WaitForPeople(),
+                            upload,
+                            new Step.Wait(logUniform(500, 20_000)),
+                            new Step.Skip(24 * logUniform(2, 40)),
+                            new Step.WaitForPeople(),
+                            new Step.Skip(24 * logUniform(2, 100))));
+        }
+        return steps;
     }
 
     private Story story(long seed) {

@@ -174,6 +174,11 @@ public final class NewsroomPolicy implements Policy {
     }
 
     @Override
+    public long chunksLeaveFree() {
+        return Usage.diskForLetters(quota);
+    }
+
+    @Override
     public Optional<Selection> urgent() {
         return Optional.of(Records.select(List.of(), Kind.ROSTER_ENTRY));
     }

@@ -32,10 +32,14 @@ record Usage(Space files, Space letters) {
         long letterBytes = holdings.bytesOf(Records.LETTERS);
         long freeDisk = holdings.freeDisk();
         long forLetters = quota / LETTERS_SHARE;
-        long filesOnDisk = fileBytes + freeDisk - Math.min(forLetters, DISK_FOR_LETTERS);
+        long filesOnDisk = fileBytes + freeDisk - diskForLetters(quota);
         return new Usage(
                 new Space(fileBytes, Math.min(quota - forLetters, filesOnDisk)),
                 new Space(letterBytes, Math.min(forLetters, letterBytes + freeDisk)));
+    }
+
+    static long diskForLetters(long quota) {
+        return Math.min(quota / LETTERS_SHARE, DISK_FOR_LETTERS);
     }
 
     Space of(Tag account) {

@@ -143,6 +143,13 @@ public final class SourcePages implements LocalSite.Pages {
     }
 
     @Override
+    public void keepTyped(WebRequest form) throws IOException {
+        if (conversation != null) return;
+        if (!form.fields("phrase").isEmpty()) typedPhrase = form.field("phrase");
+        if (!form.fields("invitation").isEmpty() && newsroom == null) invitationText = form.field("invitation");
+    }
+
+    @Override
     public List<String> lastAdvice() {
         Newsroom at = newsroom;
         if (at == null || conversation == null) return List.of();

@@ -23,6 +23,8 @@ public final class FileRows {
                     name,
                     "number",
                     rows.size(),
+                    "saved_as",
+                    FileNames.forSaving(file.name(), rows.size()),
                     "size",
                     Text.size(file.length()),
                     "treatment",

@@ -61,6 +61,9 @@ public final class LocalSite implements AutoCloseable {
             return false;
         }
 
+        /** The page is about to be shown again in another language, and must still have what was typed in it. */
+        default void keepTyped(WebRequest form) throws IOException {}
+
         /** What the page after Quit should say, besides that the program has ended. */
         default List<String> lastAdvice() {
             return List.of();

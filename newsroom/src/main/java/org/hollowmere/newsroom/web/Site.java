@@ -61,6 +61,7 @@ public final class Site {
             }
         } else if (pages.isTranslated() && request.route().equals("POST language")) {
             language = Language.among(request.field("language")).orElse(language);
+            pages.keepTyped(request);
             request.redirect("");
         } else {
             pages.serve(request);

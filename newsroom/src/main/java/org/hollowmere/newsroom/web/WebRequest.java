@@ -147,8 +147,14 @@ public final class WebRequest {
         return switch (problem.key()) {
             case "empty" -> "text files";
             case "too_long", "text_not_kept", "text_differs", "phrase_in_message" -> "text";
-            case "held_back", "not_agreed", "file_lost", "too_many_files", "long_file_name", "changed", "unreadable" ->
-                "files";
+            case "held_back",
+                    "not_agreed",
+                    "file_lost",
+                    "too_many_files",
+                    "file_too_large",
+                    "long_file_name",
+                    "changed",
+                    "unreadable" -> "files";
             case "unchecked_roster" -> "consent";
             default -> "";
         };

@@ -200,6 +200,12 @@ async function submit(form, submitter) {
   if (!(await isAlive())) return;
   for (const hook of hooks.beforeSubmit) if ((await hook(submitter)) === false) return;
   if (form.id === "leave") otherTabs.postMessage(submitter.id);
+  // The page comes again in that language, with what has been typed.
+  if (submitter?.name === "language") {
+    for (const { name, value } of document.querySelectorAll("textarea#invitation, input#phrase")) {
+      form.append(Object.assign(document.createElement("input"), { type: "hidden", name, value }));
+    }
+  }
   if (submitter?.dataset.inPlace !== undefined) {
     const path = submitter.getAttribute("formaction") ?? form.getAttribute("action");
     await update(await post(path, {}, new URLSearchParams(new FormData(form, submitter))));

@@ -160,6 +160,11 @@ public interface Policy extends Format {
         return 0;
     }
 
+    /** How much of the free disk any chunk must leave for records, even if it is a copy. */
+    default long chunksLeaveFree() {
+        return 0;
+    }
+
     /** What a host copies even while it has no room for the records before. Anyone must be allowed to list it. */
     default Optional<Selection> urgent() {
         return Optional.empty();

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.hollowmere.attachment.Attachment;
 import org.hollowmere.attachment.Treatment;
 import org.hollowmere.cleaner.CleanedCopy;
@@ -34,6 +36,10 @@ public final class TabScreener implements Screener {
 
     /** It is in memory several times over, beside its pixels. */
     private static final int MAX_PICTURE_BYTES = 64 << 20;
+
+    /** Documents that are ZIPs. This page does not unpack one, so only its name says which it is. */
+    private static final Set<String> ZIPPED_DOCUMENTS = Set.of(
+            "docx", "docm", "xlsx", "xlsm", "xlsb", "pptx", "pptm", "ppsx", "vsdx", "odt", "ods", "odp", "odg", "epub");
 
     private static final int WEBP_ANIMATION_FLAG = 2;
 
@@ -77,14 +83,14 @@ public final class TabScreener implements Screener {
         format = format.called(name);
         if (format.verdictAsItIs().isPresent())
             return new Screening(Report.of(format.verdictAsItIs().get(), format), version, List.of());
-        if (ending == null) return heldBack("tab_file_other_kind", format, version);
+        if (ending == null) return heldBack("tab_file_other_kind", endingOf(name, format), version);
         try {
             if (!keeps) throw new IOException("too large");
             byte[] original = picture.toByteArray();
-            if (moves(original, format.ending())) return heldBack("tab_file_other_kind", format, version);
+            if (moves(original, format.ending())) return heldBack("tab_file_other_kind", format.ending(), version);
             return new Screening(Report.of(Verdict.CLEANED, format), version, List.of(clean(original, ending)));
         } catch (IOException | Malformed _) {
-            return heldBack("tab_file_not_redrawn", format, version);
+            return heldBack("tab_file_not_redrawn", format.ending(), version);
         }
     }
 
@@ -121,8 +127,13 @@ public final class TabScreener implements Screener {
         return new Copy(ending, copy);
     }
 
-    private static Screening heldBack(String why, Format format, FileVersion version) {
-        var report = new Report(Verdict.UNKNOWN_KIND, Text.of(why), format.ending(), List.of(), List.of());
+    private static String endingOf(String name, Format format) {
+        String own = name.substring(name.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT);
+        return format.ending().equals("zip") && ZIPPED_DOCUMENTS.contains(own) ? own : format.ending();
+    }
+
+    private static Screening heldBack(String why, String ending, FileVersion version) {
+        var report = new Report(Verdict.UNKNOWN_KIND, Text.of(why), ending, List.of(), List.of());
         return new Screening(report, version, List.of());
     }
 
