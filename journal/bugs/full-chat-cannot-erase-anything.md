@@ -12,4 +12,4 @@
 **Cure.** The journal keeps 384 KiB of the disk, and `Eraser` works in steps that fit that. Mail that would leave less than 640 KiB waits at the hosts, and short texts pass it down to 128 KiB.
 
 **What it costs.** Each chat takes 384 KiB more. A `/forget` that is killed may have erased only the older messages, and has then not said "Erased". A text that passes a file is marked as out of turn.
-A file that b664abbb left on a disk with no room at all needs a little for its upgrade.
+A file of b664abbb [needs room for its upgrade](full-chat-cannot-be-upgraded.md).

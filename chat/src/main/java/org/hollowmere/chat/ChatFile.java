@@ -78,6 +78,9 @@ final class ChatFile implements Closeable {
     /** An encrypted file has a row in {@code disguised} once {@link SharedValues} has run. */
     private static final List<String> TO_VERSION_5 = List.of(
             "CREATE TABLE disguised (yes INTEGER)",
+            "CREATE TABLE mentions_due (yes INTEGER)",
+            // Earlier versions left those who were forgotten in lists of members.
+            "INSERT INTO mentions_due SELECT 1 FROM owner",
             "ALTER TABLE message ADD COLUMN forgotten INTEGER NOT NULL DEFAULT 0",
             "ALTER TABLE contact ADD COLUMN stored_number INTEGER",
             "ALTER TABLE contact ADD COLUMN stored_until INTEGER",
@@ -108,7 +111,7 @@ final class ChatFile implements Closeable {
         book = new AddressBook(database, columns);
         tombstones = new Tombstones(database, columns, clock);
         losses = new Losses(database, clock);
-        mentions = new Mentions(database, columns, book);
+        mentions = new Mentions(database, columns, book, room);
         groups = new Groups(database, columns, book, tombstones);
         history = new History(database, columns, clock, tombstones);
         receipts = new Receipts(database, columns);
@@ -130,6 +133,7 @@ final class ChatFile implements Closeable {
             chat.room.keepJournal();
             new Eraser(chat).eraseLooseParts();
             new SharedValues(chat.database, columns, chat.book).disguiseIfDue();
+            chat.mentions.eraseUnknownIfDue();
             chat.tombstones.expire();
             chat.history.giveAgain();
             return chat;
@@ -146,7 +150,7 @@ final class ChatFile implements Closeable {
             Columns columns = unwrap(wrapped.get(), passphrases);
             if (version < VERSION) {
                 try (Database earlier = Database.open(file, version, List.of())) {
-                    upgrade(earlier, version, columns);
+                    upgrade(earlier, version);
                 }
             }
             return columns;
@@ -155,7 +159,7 @@ final class ChatFile implements Closeable {
                 peek(file, version, "SELECT 1 FROM plain_by_choice", _ -> true).isPresent();
         Optional<String> passphrase = passphrases.newPassphrase(isDecided);
         try (Database plain = Database.open(file, version, changesSince(0))) {
-            if (version < VERSION) upgrade(plain, version, new Columns(null));
+            if (version < VERSION) upgrade(plain, version);
             if (passphrase.isPresent()) return encrypt(file, plain, passphrase.get());
             if (!isDecided) plain.update("INSERT INTO plain_by_choice VALUES (1)");
             return new Columns(null);
@@ -202,11 +206,9 @@ final class ChatFile implements Closeable {
                 .toList();
     }
 
-    private static void upgrade(Database database, int version, Columns columns) throws IOException {
+    private static void upgrade(Database database, int version) throws IOException {
         database.transaction(() -> {
             for (String command : changesSince(version)) database.update(command);
-            // Earlier versions left those who were forgotten in lists of members.
-            new Mentions(database, columns, new AddressBook(database, columns)).eraseUnknown();
             database.update("PRAGMA user_version = " + VERSION);
         });
     }

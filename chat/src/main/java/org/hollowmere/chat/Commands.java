@@ -256,8 +256,9 @@ final class Commands {
             file.groups.forget(contact);
             file.losses.forget(contact);
             file.book.forget(contact, file.mentions.need(contact));
-            file.mentions.eraseUnknown();
+            file.mentions.markDue();
         });
+        file.mentions.eraseUnknownIfDue();
         if (chosen != null && chosen.id() == contact.id()) setChosen(null);
         actions.onErased();
         String rest = file.book

@@ -9,7 +9,15 @@ import org.hollowmere.chat.MemberList.Member;
 import org.hollowmere.store.sql.Database;
 
 /** The places beside the address book that name a person: lists of members, leavings that were passed on, and groups' keys. */
-record Mentions(Database database, Columns columns, AddressBook book) {
+record Mentions(Database database, Columns columns, AddressBook book, DiskRoom room) {
+    /** The pages that rewriting one list can change. */
+    private static final int BYTES_PER_MESSAGE = 32 << 10;
+
+    @FunctionalInterface
+    private interface Change {
+        void make(long message) throws IOException;
+    }
+
     /** In the place of an address. */
     private static final String FORGOTTEN = "forgotten";
 
@@ -24,20 +32,39 @@ record Mentions(Database database, Columns columns, AddressBook book) {
                 .contains(person.key());
     }
 
-    /** Within a transaction. Takes everyone out who is not in the address book. */
-    void eraseUnknown() throws IOException {
+    /** In the transaction that takes someone out of the address book. */
+    void markDue() throws IOException {
+        database.update("INSERT INTO mentions_due VALUES (1)");
+    }
+
+    /** Takes everyone out who is not in the address book, in steps that a full disk has room for. The next opening finishes it. */
+    void eraseUnknownIfDue() throws IOException {
+        if (database.number("SELECT count(*) FROM mentions_due") == 0) return;
         var known = new HashSet<>(List.of(FORGOTTEN));
         book.ownCard().ifPresent(own -> known.add(own.address()));
         for (Contact contact : book.all()) known.add(contact.isGroup() ? contact.founder() : contact.key());
-        for (long message : messagesOf(Post.Kind.MEMBERS)) eraseFromList(message, known);
-        for (long message : messagesOf(Post.Kind.TEXT)) eraseFromList(message, known);
-        for (long message : messagesOf(Post.Kind.LEAVE)) eraseFromLeaving(message, known);
+        inSteps(messagesOf(Post.Kind.MEMBERS), message -> eraseFromList(message, known));
+        inSteps(messagesOf(Post.Kind.TEXT), message -> eraseFromList(message, known));
+        inSteps(messagesOf(Post.Kind.LEAVE), message -> eraseFromLeaving(message, known));
         for (String key : database.query("SELECT DISTINCT group_key FROM message", row -> columns.readText(row, 1))) {
-            if (key.contains("/") && !known.contains(key.substring(0, key.indexOf('/'))))
-                database.update(
-                        "UPDATE message SET group_key = ? WHERE group_key = ?",
-                        columns.name(FORGOTTEN + "/"),
-                        columns.name(key));
+            if (!key.contains("/") || known.contains(key.substring(0, key.indexOf('/')))) continue;
+            inSteps(
+                    database.query(
+                            "SELECT id FROM message WHERE group_key = ?", row -> row.getLong(1), columns.name(key)),
+                    message -> database.update(
+                            "UPDATE message SET group_key = ? WHERE id = ?", columns.name(FORGOTTEN + "/"), message));
+        }
+        database.update("DELETE FROM mentions_due");
+    }
+
+    private void inSteps(List<Long> messages, Change change) throws IOException {
+        for (int from = 0; from < messages.size(); ) {
+            int count = (int) Math.min(messages.size() - from, room.step() / BYTES_PER_MESSAGE);
+            List<Long> step = messages.subList(from, from + count);
+            database.transaction(() -> {
+                for (long message : step) change.make(message);
+            });
+            from += count;
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import org.hollowmere.client.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Mail expires between two runs of its sender's chat, so that no stream has a gap. */
 class ExpiredMailTest extends ThreePeople {
@@ -52,6 +53,17 @@ class ExpiredMailTest extends ThreePeople {
         ada.types("/to ben", "Shown");
 
         assertThat(ben.awaits(1)).isEqualTo("[3] ada: Shown");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/forgetting-makes-up-a-loss.md", withExceptions = AssertionError.class)
+    void norIsOneWhoseSenderWasForgotten() throws Exception {
+        storeLongAgo("/to ben", "Read");
+        ben.awaits(1);
+        ben.types("/forget ada");
+        ada.types("/to ben", "Again");
+
+        assertThat(ben.awaits(1)).doesNotContain("expired");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.hollowmere.chat;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.lang.reflect.Proxy;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ben's disk has 4 MiB. It notes the most that his file and its journal have taken, which is when the journal is synced. */
 class FullDiskTest {
@@ -64,6 +67,54 @@ class FullDiskTest {
             assertThat(first).isLessThan(80);
             assertThat(carry(ada, ben)).hasSize(80 - first);
         });
+    }
+
+    @Test
+    void aFounderCanForgetSomeoneWhoIsInTheListOfEachText() throws Exception {
+        onSmallDisk((_, ben) -> {
+            var names = new StringBuilder();
+            for (int n = 0; n < 18; n++) {
+                ben.type("/add m" + n + " " + FakeDrops.cardOf("m" + n).drop());
+                names.append(" m").append(n);
+            }
+            ben.type("/group #desk ada" + names);
+            ben.file.database.transaction(() -> {
+                History.Message list = ben.file.history.get(1).orElseThrow();
+                byte[] members = ben.file.history.part(list, 0);
+                Contact group = ben.file.book.get(list.contact());
+                for (int n = 0; n < 550; n++)
+                    ben.file.history.add(
+                            group,
+                            History.SELF,
+                            new Post("" + n, Post.Kind.TEXT, group.key(), 0, List.of(), "Hi", 0, 1, members));
+            });
+            ben.type("/group #desk" + names, "/delete 1", "/delete 552");
+
+            assertThat(ben.type("/forget ada")).isTrue();
+
+            assertThat(Files.readString(disk.resolve("chat.db"), ISO_8859_1)
+                            .contains(FakeDrops.cardOf("ada").drop()))
+                    .isFalse();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/full-chat-cannot-be-upgraded.md", withExceptions = AssertionError.class)
+    void anEncryptedFileIsUpgradedInTheRoomThatItsJournalKeeps() throws Exception {
+        Path file = disk.resolve("chat.db");
+        ChatLock lock = new Person(disk, "").with("a passphrase").lock();
+        try (var chat = ChatFile.open(file, InstantSource.system(), lock)) {
+            chat.database.update("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000)"
+                    + " INSERT INTO delivery (message, person, previous) SELECT i, 1, i FROM n");
+            chat.database.update("DELETE FROM disguised");
+        }
+        long before = used();
+
+        ScopedValue.where(Platform.SIMULATED, platformWithSmallDisk())
+                .call(() -> ChatFile.open(file, InstantSource.system(), lock))
+                .close();
+
+        assertThat(peak - before).isLessThan(1 << 20);
     }
 
     @FunctionalInterface

@@ -53,7 +53,7 @@ class LeftTabTest {
     void aTextThatIsWrittenAgainIsShownOnce() throws Exception {
         sendAndLeave("tip");
         sendAndLeave("tip");
-        newsroom.network.daysAhead = 6;
+        newsroom.network.daysAhead = 3;
         SourceSession visit = newsroom.visit(source);
         assertThat(visit.describeArrival()).get().asString().contains("has arrived");
 
@@ -101,6 +101,16 @@ class LeftTabTest {
         newsroom.send(source, "yes");
 
         assertThat(shown()).containsExactly("yes", "no", "yes", "yes", "yes");
+    }
+
+    @Test
+    void soAreTheyDaysLater() throws Exception {
+        sendAndLeave("It happened again today.");
+        newsroom.network.daysAhead = 4;
+        assertThat(newsroom.visit(source).describeArrival()).isEmpty();
+        newsroom.send(source, "It happened again today.");
+
+        assertThat(shown()).hasSize(2);
     }
 
     @Test

@@ -93,6 +93,8 @@ final class Contents {
         if (tip.entries().size() == 1) return Optional.empty();
         String often = Text.of(
                 "desk_repeated", tip.entries().size(), Text.day(tip.last().day()));
+        int firstDay = tip.entries().getFirst().day();
+        if (firstDay != tip.last().day()) often += " " + Text.of("desk_repeated_since", Text.day(firstDay));
         return Optional.of(
                 tip.lettersBetween() == 0 ? often : often + " " + Text.of("desk_repeated_first", tip.lettersBetween()));
     }

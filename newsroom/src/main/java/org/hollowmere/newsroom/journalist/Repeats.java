@@ -49,7 +49,8 @@ final class Repeats {
         /** People do say the same words twice, so it takes a sign that this source did not know of the first time. */
         private boolean isWrittenAgainAs(Entry tip) {
             Entry last = entries.getLast();
-            if (last.answers() != tip.answers()) return false;
+            if (last.answers() != tip.answers()
+                    || !SeenTips.covers(entries.getFirst().day(), tip.day())) return false;
             if (tip.seen().contains(last.id())) return tip.seen().contains(SeenTips.LAST_HAD_NO_RECEIPT);
             return last.number() == tip.number() && isConcurrentWith(tip);
         }
