@@ -51,3 +51,27 @@ async def a_source_consents_to_an_old_roster(room: Room) -> None:
     room.claim("T64", not former.row(tip.msg), "no honest host gives it to him", former)
     alone = whole(inbox, tip) and not any(inbox.row(each.msg) for each in refused)
     room.claim("T1", alone, "his colleague reads it, and none that was refused", tip, inbox)
+
+
+@story("hosts")
+async def a_source_consents_to_two_old_rosters(room: Room) -> None:
+    one, two, three = await room.open(3, desks=("Ada", "Ben"))
+    old = one.snapshot(), two.snapshot()
+    await room.sign("remove-journalist", "Ben")
+    await room.publish()
+    for host in three, two, one:
+        host.kill()
+    for host, disk in zip((one, two), old):
+        host.come_back(disk)
+    await sleep(25)
+    refused, tip = await gather(*(room.send(f"s{no}", options=[f"--{no}send-unchecked"]) for no in ("no-", "")))
+    room.claim("T33", refused.code and refused.says(*NOT_SENT), "without consent no tip is sealed", refused)
+    room.claim("T20", not tip.code and tip.says("cannot check"), "with consent it is, after a warning", tip)
+    marked = not tip.code and tip.rows[-1]["provisional"] and tip.rows[-1]["readers"] == ["Ada", "Ben"]
+    room.claim("T20", marked, "the receipt names the one who has left, and says that the list is unchecked", tip)
+    early = await room.inbox("Ben")
+    three.start()
+    await room.settled()
+    late, inbox = await room.inbox("Ben"), await room.inbox("Ada")
+    room.claim("T64", not early.row(tip.msg) and not late.row(tip.msg), "no honest host gives it to him", early, late)
+    room.claim("T20", whole(inbox, tip), "his colleague reads it", tip, inbox)
