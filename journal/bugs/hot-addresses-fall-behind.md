@@ -6,7 +6,7 @@
     Found by: a model running 40,000 real routers, at 2f4e8818, and one simulating a crowd of first contacts, at b4609645
 
 **Mostly mended** by [granting turns to a crowd](../decisions/granting-turns-to-a-crowd.md). In simulation the address keeps its tunnels, confirms what its thread can take, refuses the rest, and is calm soon after the thread is free again.
-It stays open for two reasons. If the thread becomes many times slower at once, what its streams have accepted before they hear of it is more than it can do in 45 s, and some of that times out. And no run on real processes has shown the cure.
+It stays open for two reasons. If the thread becomes many times slower at once, what its streams have accepted before they hear of it is more than it can do in 45 s, and some of that times out. At ten times its capacity it then confirms only a fifth of what it could, and promise 5 breaks. And no run on real processes has shown the cure.
 What follows is of the code before it.
 
 **How it showed.** In [the second run of 40,000](../measurements/forty-thousand-again.md), each of five hot addresses was offered 2,000 messages and 200 first contacts a second. Three fell behind after about 20 s, before any fault.

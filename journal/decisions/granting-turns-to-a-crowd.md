@@ -31,6 +31,7 @@ It follows a prototype by a model that reviewed b664abbb, and differs from that 
 | b664abbb | 254 | 9,325 | 32,877 | 36 | not by 150 s |
 | the prototype | 555 | 0 | 8,624 | 0 | 130 s, and for a moment at 110 |
 | this, before the thresholds for a waiver were raised | 886 | 0 | 29,709 | 0 | 70 s |
+| this, on seed 51, of 287,093 | 867 | 0 | 32,200 | 0 | 70 s |
 
 `hot-overload`, where the thread stays slow. Goodput is from 30 to 60 s after the onset, and about 145,000 are offered. The reviewer's figures are of seed 1.
 
@@ -38,6 +39,9 @@ It follows a prototype by a model that reviewed b664abbb, and differs from that 
 | --- | --- | --- | --- | --- | --- |
 | 2, seed 31 | 96% | 1 | 0 | 28%; 18,314 | 113%; 1 |
 | 5, seed 21, before those thresholds were raised | 79% | 482 | 0 | 11%; 14,417 | 61%; 1,381 |
+| 10, seed 32 | 21% | 4,333 | 0 | 10%; 21,008 | 22%; 7,541 |
+
+The checker found promise 5 kept at two and five times, and **broken at ten**.
 
 With 130 routers for 150 s, on seeds 61 and 62, nothing failed before or after. These runs also have the other cures of that day.
 
@@ -65,6 +69,7 @@ No change but the price was measured by itself. The reading quota was measured o
 
 ## What is left
 
+- **At ten times its capacity the address still collapses.** Nearly all of the timeouts are of messages that were offered in the ten seconds after the onset. But the goodput also stays low for the rest of the run, and why was not traced.
 - **No real run could tell.** The only ones were made on a machine whose cores were full of other work, where the address was not calm before the squeeze. In 30 s without a squeeze, this and b664abbb then confirmed about as many: 41,454 and 42,928 of 46,909.
 - Hedged copies and repeats after "busy" still take nothing from the retry budget. They only stop while the peer is known to be behind.
 - A thread that several addresses fill together, none with a third of the packets, is not covered.
