@@ -22,6 +22,9 @@ Its guards also get credit for only 0.3 s of the thread's work, and a real route
 
 It follows a prototype by a model that reviewed b664abbb, and differs from that in five ways: the waiver is an onion, the gateway passes it on, the share has no price, the credit is limited, and no memory is borrowed from transfers.
 
+**It narrows promise 5.** Under a waiver a gateway refuses datagrams that the reservation covered, and counts them as above it, so the checker of cells does not see them. Before, it accepted them until it was full, and then ended the tunnel and refused everything.
+Only the owner can ask for it, and each refusal is NACKed. [The promise](../../docs/promises.md#5-overload-is-refused-not-dropped) states it among its assumptions.
+
 ## What was measured
 
 `hot-squeeze`, seed 11. The thread can take 825 messages a second from 30 to 60 s, and is offered 1,950. Of 282,069:

@@ -59,3 +59,7 @@ The rows on two hosts and on the search were added at 4a8a884f, by another. K71,
 - **K77.** `soDoesATipThatALaterVisitCouldNotSee` with two hosts is not put back.
 - **K79.** A removal that a new key defeats [now fails](../bugs/removal-misses-a-new-key.md). The tests that pass through `--accept-loss`, and the other removed ones, were not compared.
 - **K83** needs a run of every plan. R73, R74 and T67 to T69 still have none.
+
+## Since b664abbb
+
+Promise 5 now assumes that a tunnel's owner has not waived its reservation. [The decision](../decisions/granting-turns-to-a-crowd.md) says why, and what the checker no longer sees.
