@@ -131,6 +131,20 @@ class IndexRoomTest {
         });
     }
 
+    @Test
+    void mailIsAcknowledgedOnADiskThatOtherFilesHaveFilled() throws Exception {
+        var disk = new FullDisk();
+        try (MailStore store = Mail.open(disk.open(file, MIB, withNoOtherPlace(0)))) {
+            assertThat(storeABatch(store)).isTrue();
+            var filled = new SmallDisk(folder, 100 * MIB);
+            long freeBefore = filled.freeBytes();
+            disk.isFilled = () -> filled.freeBytes() < freeBefore + MIB / 8;
+
+            assertThat(readAndAcknowledge(store)).isEqualTo(stored);
+            assertThat(Mail.read(store)).isEmpty();
+        }
+    }
+
     private static long fillWithLongMail(MailStore store) {
         long bytes = 0;
         while (store.store(List.of(Mail.arrival(StreamLabels.next(), 0, "x".repeat(MIB))), NOW, _ -> {})

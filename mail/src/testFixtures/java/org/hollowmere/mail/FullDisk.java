@@ -7,7 +7,9 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.hollowmere.mail.file.OneCopyStorage;
+import org.hollowmere.mail.file.ScratchSpace;
 import org.hollowmere.store.platform.Disk;
 import org.hollowmere.store.platform.Platform;
 
@@ -19,12 +21,19 @@ final class FullDisk {
     /** It fails once this many more commits have been made. */
     volatile int commitsLeft = Integer.MAX_VALUE;
 
+    /** While this says so, no commit has room. */
+    volatile BooleanSupplier isFilled = () -> false;
+
     volatile Runnable afterCommit = () -> {};
     final AtomicInteger commits = new AtomicInteger();
 
     private int deleted;
 
     OneCopyStorage open(Path file, long quota) throws Exception {
+        return open(file, quota, ScratchSpace.temporary());
+    }
+
+    OneCopyStorage open(Path file, long quota, ScratchSpace index) throws Exception {
         Platform real = Platform.current();
         Disk disk = around(
                 Disk.class,
@@ -33,7 +42,7 @@ final class FullDisk {
                 (_, result) -> result instanceof Connection it ? limit(it) : result);
         Platform faulty =
                 around(Platform.class, real, (_, _) -> {}, (_, result) -> result instanceof Disk ? disk : result);
-        return ScopedValue.where(Platform.SIMULATED, faulty).call(() -> OneCopyStorage.open(file, quota, false));
+        return ScopedValue.where(Platform.SIMULATED, faulty).call(() -> OneCopyStorage.open(file, quota, false, index));
     }
 
     private Connection limit(Connection connection) {
@@ -45,7 +54,7 @@ final class FullDisk {
                     String sql = (String) arguments[0];
                     if (sql.startsWith("BEGIN")) deleted = -1;
                     boolean isFull = (sql.startsWith("DELETE") && ++deleted > erasures)
-                            || (sql.equals("COMMIT") && commitsLeft == 0);
+                            || (sql.equals("COMMIT") && (commitsLeft == 0 || isFilled.getAsBoolean()));
                     if (isFull) throw new SQLException("the disk is full", null, 13);
                 },
                 (arguments, result) -> arguments != null && "COMMIT".equals(arguments[0])

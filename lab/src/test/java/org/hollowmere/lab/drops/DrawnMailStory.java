@@ -169,6 +169,7 @@ final class DrawnMailStory {
     /** Returns how many messages were shown. */
     int tell() throws Exception {
         stepUpTo(STEPS);
+        if (world.hasSmallBounds) stayConnected();
         heal();
         if (mischief.hasLiar()) readBesideTheLiar();
         mischief.end();
@@ -362,6 +363,26 @@ final class DrawnMailStory {
         Sender.Sent last = sendByDrop("last", new Mail("", world.now()));
         sender.awaitOutcomes();
         model.check(last.outcome.equals("stored"), "the drop is shut", last.outcome);
+    }
+
+    /** Few connections last long among the steps. This one asks many questions, and then goes through an outage of some hosts. */
+    private void stayConnected() throws Exception {
+        heal();
+        MailRouter router = routers.getFirst();
+        world.await("a router's work", router::isIdle);
+        if (!router.hasReader()) router.open(router.hasFile() ? Placement.AS_BEFORE : new Placement.Hosts(token));
+        world.await("an open", router::isIdle);
+        router.grant(1000);
+        for (int count = random.nextInt(12); count > 0 && router.hasReader(); count--) {
+            inflows.add(router.new Inflow(sender.keys.address(Suite.crypto()), true));
+            inflows.getLast().send(model.onSent("m" + ++names, drawMail()), 20);
+            world.sleep(5);
+            if (router.hasReader() && !oneIn(3))
+                latest(router.connection().shown).forEach(router::ack);
+        }
+        for (World.Host host : world.hosts) host.machine.setPaused(oneIn(2));
+        sendByAddress(router);
+        world.sleep(random.nextInt(90));
     }
 
     /** Whatever takes room can be read without a new connection, also if it has failed. */

@@ -214,6 +214,10 @@ final class MailRouter {
         return Files.exists(file);
     }
 
+    List<String> warnings() {
+        return mailboxes.warnings();
+    }
+
     boolean hasReader() {
         return application != null && application.isOpen;
     }

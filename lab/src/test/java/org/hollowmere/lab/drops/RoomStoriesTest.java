@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever takes a mailbox's room at its hosts gives it back, without the mail that it keeps out. */
 @Tag("slow")
@@ -110,6 +111,83 @@ class RoomStoriesTest {
             assertThatThrownBy(() -> hosts.list(false, _ -> {}))
                     .hasMessageContaining("upgrade")
                     .hasMessageNotContaining("revoked");
+        });
+    }
+
+    @Test
+    void aReaderWhoOnlyWaitsIsToldThatTheGroupIsClosed() throws Exception {
+        tell(() -> {
+            MailRouter router = opened(new Placement.Hosts(token));
+            router.readOn();
+            world.sleep(200);
+            world.hosts.subList(1, 3).forEach(it -> it.machine.kill());
+            world.sleep(600);
+            assertThat(router.warnings()).anyMatch(it -> it.contains("refusing mail"));
+
+            world.hosts.forEach(World.Host::start);
+            world.awaitAllServing();
+            world.sleep(60);
+
+            assertThat(router.warnings()).noneMatch(it -> it.contains("refusing mail"));
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/idle-mailbox-never-learns-its-new-hosts.md",
+            withExceptions = AssertionError.class)
+    void anIdleMailboxFindsItsHostsAfterThreeReplacementsInAFewMinutes() throws Exception {
+        tell(() -> {
+            MailRouter router = opened(new Placement.Hosts(token));
+            router.leave();
+            world.sleep(300);
+            for (int seat = 0; seat < 3; seat++) {
+                world.replace(seat);
+                world.awaitAllServing();
+            }
+
+            MailModel.Copy copy = send(streamTo(router), "after them");
+            world.sleep(60);
+
+            assertThat(copy.storedUntil).isPositive();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/interrupted-move-keeps-the-quota.md", withExceptions = AssertionError.class)
+    void theUploadOfAMoveThatIsNeverRepeatedGoes() throws Exception {
+        tell(() -> {
+            MailRouter router = opened(Placement.ONE_COPY);
+            for (int i = 0; i < 4; i++)
+                streamTo(router).send(model.onSent("m" + i, new MailModel.Mail("", world.now())), 200_000);
+            world.sleep(10);
+            router.open(new Placement.Hosts(token));
+            world.await("the upload", () -> world.hosts.getFirst().status().bytes() > 200_000);
+            router.restart();
+
+            world.skipDays(40);
+
+            assertThat(router.hasFile()).isTrue();
+            assertThat(world.hosts.getFirst().status().bytes()).isLessThan(200_000);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/one-unread-message-holds-all-floors.md",
+            withExceptions = AssertionError.class)
+    void theRecordsOfAcknowledgedMailGoBehindOneUnreadMessageToo() throws Exception {
+        tell(() -> {
+            MailRouter router = opened(new Placement.Hosts(token));
+            long idle = world.hosts.getFirst().records();
+            for (int i = 0; i < 50; i++) send(streamTo(router), "m" + i);
+            router.readOn().shown.stream().skip(1).forEach(router::ack);
+            world.sleep(30);
+
+            world.skipDays(40);
+            world.sleep(300);
+
+            assertThat(world.hosts.getFirst().records()).isLessThan(idle + 20);
         });
     }
 

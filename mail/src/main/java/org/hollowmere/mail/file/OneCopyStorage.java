@@ -3,11 +3,13 @@ package org.hollowmere.mail.file;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.mail.box.Continuity;
@@ -53,6 +55,7 @@ public final class OneCopyStorage implements Storage {
     private final Path file;
     private final LocalStore store;
     private final Witness witness;
+    private final AckReserve reserve;
     private final ScratchSpace index;
     private final long quotaBytes;
     /** As it is to be written next, but for its count. */
@@ -67,6 +70,7 @@ public final class OneCopyStorage implements Storage {
         this.store = store;
         this.quotaBytes = quotaBytes;
         witness = new Witness(file);
+        reserve = new AckReserve(file);
         stamp = readStamp();
         onDisk = List.of(stamp);
     }
@@ -131,6 +135,7 @@ public final class OneCopyStorage implements Storage {
         var witness = new Witness(file);
         witness.giveUpFile();
         Files.deleteIfExists(ScratchSpace.heldFileOf(file));
+        new AckReserve(file).delete();
         Files.deleteIfExists(RollbackJournal.of(file));
         PrivateFiles.delete(file);
         witness.delete();
@@ -362,6 +367,7 @@ public final class OneCopyStorage implements Storage {
         if (store.bytesOf(LocalRecords.box(Section.PARCELS)) + bytes > quotaBytes) {
             throw new StorageFailure(Kind.OVER_QUOTA, "The mailbox has reached its quota.", "Read its mail.");
         }
+        if (index.holdsRoom()) reserve.fill();
         if (!index.makeRoomFor(store.roomToErase() + indexBytes) || !hasRoomFor(bytes))
             throw cannotUse(file, "its disk is full");
     }
@@ -394,18 +400,28 @@ public final class OneCopyStorage implements Storage {
         void take(List<T> some) throws IOException, Malformed;
     }
 
-    /** The journal of a shorter step may fit a disk that is nearly full. Few tries, since each may wait seconds for a lock. */
+    /** The journal of a shorter step may fit a disk that is nearly full, and so may the reserve's room. Few tries, since each may wait seconds for a lock. */
     private <T> void inSteps(List<T> all, Step<T> step) throws StorageFailure {
         int size = Math.min(all.size(), MAX_RECORDS);
         for (int done = 0; done < all.size(); ) {
             List<T> some = all.subList(done, Math.min(all.size(), done + size));
+            var isOutOfRoom = new AtomicBoolean();
             try {
                 done += explaining(file, () -> {
-                    step.take(some);
+                    try {
+                        step.take(some);
+                    } catch (IOException e) {
+                        isOutOfRoom.set(e.getCause() instanceof SQLException cause
+                                && cause.getErrorCode() == SQLiteErrorCode.SQLITE_FULL.code);
+                        throw e;
+                    }
                     return some.size();
                 });
             } catch (StorageFailure e) {
-                if (size == 1 || e.kind() == Kind.DAMAGED) throw e;
+                if (e.kind() == Kind.DAMAGED) throw e;
+                if (isOutOfRoom.get() && reserve.giveUpAPiece()) continue;
+                if (size == 1) throw e;
+
                 size = Math.ceilDiv(size, 8);
             }
         }

@@ -70,6 +70,10 @@ public final class ScratchSpace {
         return Path.of(mailFile + "-index");
     }
 
+    boolean holdsRoom() {
+        return held != null;
+    }
+
     public Rows newRows() {
         return new Scratch(this);
     }

@@ -345,13 +345,18 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
             if (thrown == null) step.isDue |= Objects.requireNonNull(isDueAgain);
             else if (step == audit) hasHeardAll = false;
             else step.isDue = true;
-            if (thrown != null
-                    && (step != audit
-                            || (thrown instanceof StorageFailure it && it.kind() == StorageFailure.Kind.DAMAGED)))
+            if (thrown != null && (step != audit || isWorthTelling(thrown)))
                 failure = thrown instanceof StorageFailure why ? why : StorageFailure.offline();
         }
         changed.raise();
         if (step == audit) onNews.run();
+    }
+
+    /** Of an audit. It is all that a reader who only waits ever asks. A device that sleeps does not follow, and its calls end at any time. */
+    private boolean isWorthTelling(Throwable thrown) {
+        return thrown instanceof StorageFailure it
+                && (it.kind() == StorageFailure.Kind.DAMAGED
+                        || (it.kind() == StorageFailure.Kind.UNAVAILABLE && watch != null));
     }
 
     private void takeFresh() throws StorageFailure {
