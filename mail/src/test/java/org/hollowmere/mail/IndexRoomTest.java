@@ -145,6 +145,22 @@ class IndexRoomTest {
         }
     }
 
+    @Test
+    void theKeysOfMailThatWasReadNeedNoRoomToGrow() throws Exception {
+        onADiskOf(5 * MIB, () -> {
+            try (MailStore store = open(ScratchSpace.temporary())) {
+                while (storeABatch(store)) {}
+            }
+            try (MailStore store = open(withNoOtherPlace(14 * MIB))) {
+                store.warmUp();
+                readAndAcknowledge(store);
+
+                assertThat(store.store(List.of(Mail.arrival("a", 0, "x")), NOW, _ -> {}))
+                        .containsExactly(SAFE);
+            }
+        });
+    }
+
     private static long fillWithLongMail(MailStore store) {
         long bytes = 0;
         while (store.store(List.of(Mail.arrival(StreamLabels.next(), 0, "x".repeat(MIB))), NOW, _ -> {})

@@ -8,6 +8,9 @@ import org.hollowmere.mail.facts.StorageFailure;
 
 /** About the most that a file's records add to the index of a run and of its reader, with pages that are half full. */
 final class IndexSize {
+    /** An empty message with a key takes 29 bytes of its parcel. */
+    static final int MOST_PER_PARCEL_BYTE = 25;
+
     private static final int PER_PARCEL = 900;
     private static final int PER_KEYED_MESSAGE = 700;
     private static final int PER_HEADER_BYTE = 3;

@@ -187,7 +187,7 @@ public final class OneCopyStorage implements Storage {
 
     @Override
     public synchronized boolean hasRoomForIndex() {
-        return index.makeRoomFor(store.roomToErase());
+        return makeRoomForIndex(0);
     }
 
     /** It takes two commits, so that a start knows a batch whose first ended too late. */
@@ -368,8 +368,12 @@ public final class OneCopyStorage implements Storage {
             throw new StorageFailure(Kind.OVER_QUOTA, "The mailbox has reached its quota.", "Read its mail.");
         }
         if (index.holdsRoom()) reserve.fill();
-        if (!index.makeRoomFor(store.roomToErase() + indexBytes) || !hasRoomFor(bytes))
-            throw cannotUse(file, "its disk is full");
+        if (!makeRoomForIndex(indexBytes) || !hasRoomFor(bytes)) throw cannotUse(file, "its disk is full");
+    }
+
+    private boolean makeRoomForIndex(long ofNewMail) {
+        long ofParcels = IndexSize.MOST_PER_PARCEL_BYTE * store.bytesOf(LocalRecords.box(Section.PARCELS));
+        return index.makeRoomFor(store.roomToErase() + ofNewMail, Math.min(store.roomToErase(), ofParcels) + ofNewMail);
     }
 
     /** Half is left for the journal, and for pages that are not full. */

@@ -81,13 +81,15 @@ public final class ScratchSpace {
     /**
      * Holds room on the disk for an index of up to so many bytes, and gives up the rest. If the disk lacks it, as when the mail file has
      * grown over it, the other places may have it. False if they have not.
+     *
+     * @param ofUnreadMail at least their share of those bytes
      */
-    synchronized boolean makeRoomFor(long bytes) {
+    synchronized boolean makeRoomFor(long bytes, long ofUnreadMail) {
         if (held == null) return true;
 
         long used = onHeap + files.stream().mapToLong(SlotFile::usedBytes).sum();
         // The index of mail that is gone takes room too, and reading what is stored can add half of its own.
-        long needed = Math.max(bytes, used + bytes / 2) - Scratch.CACHE_BYTES;
+        long needed = Math.max(bytes, used + ofUnreadMail / 2) - Scratch.CACHE_BYTES;
         return held.resize(needed) || hasRoomFor(needed - used);
     }
 
