@@ -5,7 +5,7 @@
     Test: IndexRoomTest.noOtherFileShowsAKey
     Found by: a model reading b664abbb
 
-**How it showed.** With 30,000 keyed messages, the router had a nameless file open in `/var/tmp` that held their keys' digests and times in the clear. That was so even if the mail was on hosts, or the data directory encrypted.
+**How it showed.** With 30,000 keyed messages, the router had a nameless file open in `/var/tmp` that held their keys' digests and times in the clear: 298 of 300 that were sought. By reading, that was so even if the mail was on hosts, or the data directory encrypted.
 
 **Cause.** The index was a temporary SQLite database.
 

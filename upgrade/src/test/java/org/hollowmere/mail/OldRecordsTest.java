@@ -68,11 +68,21 @@ class OldRecordsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"4498513b", "bac96f4a"})
+    @ValueSource(strings = {"b664abbb", "4498513b", "bac96f4a"})
     void aFileOnAFullDiskIsReadAllTheSame(String release) throws Exception {
         try (MailStore store = open(copy(release), StorageFailure.Kind.DISK_FULL, () -> true)) {
             assertThat(Mail.texts(store).equals(UNREAD)).isTrue();
             assertThat(Mail.readersLabels(store)).containsExactlyInAnyOrder("question", "7");
+        }
+    }
+
+    @Test
+    void aFileWithFactsOfVersionThreeKeepsItsMailLabelsAndKeys() throws Exception {
+        DataDirectory data = copy("b664abbb");
+        try (Storage file = OneCopyStorage.open(data.mailFile("box"), Mail.QUOTA, false);
+                MailStore store = convert(file)) {
+            store.warmUp();
+            assertIsWhole(store, data, file);
         }
     }
 
