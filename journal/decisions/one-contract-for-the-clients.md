@@ -11,6 +11,17 @@ a message was in nobody's hands between the inbox and a handler; one queue or on
 2. One peer's messages stay in order, and one peer cannot hold up another.
 3. Memory is bounded, and every call ends.
 
+| test | clients | router |
+| --- | --- | --- |
+| `ContractIT` | Java, Python, Node, and the web in Chromium | real |
+| `LibrariesIT`: names, mailboxes, restarts | the three of the socket | real |
+| `BacklogIT`: the guides' programs behind 5,000 messages | the same | real |
+| `HandlersIT`, `SendsAndRequestsIT` | Python, Node | scripted |
+| `RandomFaultsIT`: drawn cancellations, timeouts, errors, refusals and restarts | Python, Node | a model of the socket |
+
+The drawn faults need a model, since a real router neither refuses on demand nor restarts in half a second. Their seed gives the steps, but the program's timers are real, so a run is not exactly repeatable.
+They found two faults in the rebuilt Node library that the written cases had missed. Both let a stream's next message reach the program a few microtasks before the one that a `request` or a `for await` had taken. A wrong guess lay behind the first: that Node, which has no cancellation, need not lend a request's stream.
+
 ## Choices
 
 | question | chosen | what lost |

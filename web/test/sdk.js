@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { Tab, hollowmere, launch, root, serve } from "./rig.js";
+import { Tab, hollowmere, launch, root, serve, until } from "./rig.js";
 
 const [testnet] = process.argv.slice(2);
 const read = (...path) => readFileSync(join(...path), "utf8");
@@ -37,6 +37,15 @@ test("more than a window's worth arrives once each, in order", async () => {
   const sizes = [...Array(40).keys()].map((number) => 100_000 + number);
   await page.evaluate((all) => Promise.all(all.map((size) => writer.send(reader.address, "x".repeat(size)))), sizes);
   assert.deepEqual(await page.evaluate(() => inbox.splice(0)), sizes.map((size) => `${"x".repeat(20)} ${size}`));
+});
+
+test("an application is told when its router stops", async () => {
+  const earlier = page.workers();
+  await page.evaluate(async () => { window.doomed = await window.open(); });
+  const worker = await until("its worker", () => page.workers().find((each) => !earlier.includes(each)));
+  const told = page.evaluate(() => doomed.stopped.catch(String));
+  await worker.evaluate(() => { setTimeout(() => { throw new Error("a fault"); }, 1000); });
+  assert.equal(await told, "Error: The router has stopped.");
 });
 
 test("what the application refuses, or cannot be sent, gets no receipt", async () => {

@@ -58,7 +58,7 @@ export class Destination {
   #inbox;
   #answers;
   #responder;
-  /** @type {Map<string, {resolve: (answer: Message) => void, reject: (error: Error) => void}>} */
+  /** @type {Map<string, {resolve: (answer: Arrival) => void, reject: (error: Error) => void}>} */
   #questions = new Map();
   /** @type {Connection | undefined} The latest, which may not have reached the router yet. */
   #dialled;
@@ -107,7 +107,8 @@ export class Destination {
     const [label, question] = [newLabel(), letterTo(to, data, key)];
     let timer;
     try {
-      const answer = await new Promise((resolve, reject) => {
+      /** @type {Arrival} */
+      const { message, session } = await new Promise((resolve, reject) => {
         this.#questions.set(label, { resolve, reject });
         this.#outbox.ask(label, question);
         question.receipt.catch((error) => this.#takeQuestion(label)?.reject(error));
@@ -115,8 +116,11 @@ export class Destination {
         const giveUp = () => this.#fail(label, "timeout", "No answer came in time. The question may have arrived.");
         if (timeout <= LONGEST_TIMER_MILLIS) timer = setTimeout(giveUp, timeout);
       });
+      session.ackSoon(message.streamId, message.seq);
+      session.writeAcks();
       this.#outbox.close(label);
-      return answer;
+      process.nextTick(() => this.#inbox.giveBack(message.streamId)); // By then the caller has it.
+      return message;
     } catch (error) {
       question.fail(/** @type {Error} */ (error));
       this.#outbox.linger(label); // A late answer may have no other way.
@@ -227,10 +231,8 @@ export class Destination {
   #onMessage(arrival) {
     const { message, session } = arrival;
     const label = message.answers ?? message.stream;
-    if (this.#questions.has(label) && session.admits(message)) {
-      session.ackSoon(message.streamId, message.seq); // Nothing can keep its request from returning it now.
-      session.writeAcks();
-      this.#takeQuestion(label)?.resolve(message);
+    if (this.#questions.has(label) && session.admits(message) && this.#inbox.lend(message.streamId)) {
+      this.#takeQuestion(label)?.resolve(arrival);
     } else {
       this.#inbox.add(arrival);
     }

@@ -21,8 +21,8 @@ const RESERVE_BYTES = 16 << 20;
 /**
  * The messages that the program has not taken. It passes none whose time is up, or whose connection has ended.
  *
- * An ack covers all earlier messages of its stream. So while a handler has one in hand, its stream is *lent*, and
- * nobody else is given the later ones.
+ * An ack covers all earlier messages of its stream. So while the library has one in hand, for a handler or for a
+ * request, its stream is *lent*, and nobody else is given the later ones.
  */
 export class Inbox {
   isClosed = false;
@@ -98,14 +98,25 @@ export class Inbox {
     return undefined;
   }
 
+  /** @param {string} streamId */
+  lend(streamId) {
+    if (this.#lent.has(streamId)) return false;
+    this.#lent.set(streamId, new Queue());
+    return true;
+  }
+
   /** Lends the stream of the next message, which is also the first that `takeLent` gives. */
   lendNext() {
     const arrival = this.#nextNotLent();
     if (!arrival) return undefined;
-    const arrivals = new Queue();
-    arrivals.add(arrival);
-    this.#lent.set(arrival.message.streamId, arrivals);
+    this.lend(arrival.message.streamId);
+    this.#lent.get(arrival.message.streamId)?.add(arrival);
     return arrival.message;
+  }
+
+  /** @param {string} streamId */
+  hasLent(streamId) {
+    return Boolean(this.#lent.get(streamId)?.length);
   }
 
   /** @param {string} streamId */
@@ -114,12 +125,11 @@ export class Inbox {
     return undefined;
   }
 
-  /**
-   * False, and the stream stays lent, if more of it is waiting.
-   * @param {string} streamId
-   */
+  /** @param {string} streamId */
   giveBack(streamId) {
-    return !this.#lent.get(streamId)?.length && this.#lent.delete(streamId);
+    this.#unread.putBack(this.#lent.get(streamId)?.takeAll() ?? []);
+    this.#lent.delete(streamId);
+    this.wake();
   }
 
   /**

@@ -1,6 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { DISCONNECTED } from "./connection.js";
 import { Failed } from "./errors.js";
+import { Resends } from "./resends.js";
 import { Lane, SendQueue } from "./send-queue.js";
 
 /** @import { Connection, Line } from "./connection.js" */
@@ -11,6 +12,7 @@ const RECONNECT_MILLIS = 60_000;
 const MAX_LINGERING = 1024;
 // Refusals that leave a stream as it was.
 const MISTAKES = ["bad_request", "bad_address", "too_large"];
+const CUT_OFF = { event: "failed", outcome: "unknown", reason: "disconnected" };
 
 export function newLabel() {
   return randomUUID();
@@ -21,6 +23,7 @@ export class Outbox {
   /** @type {Connection | undefined} */ #connection;
   #closed = false;
   #queue = new SendQueue((lane) => this.#writeNext(lane));
+  #resends = new Resends();
   /** @type {Map<string, Lane>} */ #lanes = new Map();
   /** @type {Map<string, Lane>} Those whose stream has not ended. */ #byLabel = new Map();
   /** @type {Set<Lane>} */ #lingering = new Set();
@@ -83,7 +86,7 @@ export class Outbox {
     this.#connection = undefined;
     this.#closed = forGood;
     this.#queue.setWindow(0);
-    for (const { letter } of this.#accepted.values()) letter.fail(new Failed("disconnected", "unknown"));
+    for (const { lane, letter } of this.#accepted.values()) this.#settle(lane, letter, CUT_OFF);
     this.#accepted.clear();
     this.#giveUp(); // They must not pass an earlier message whose fate is unknown.
   }
@@ -94,7 +97,7 @@ export class Outbox {
     const accepted = this.#accepted.get(name);
     if (!accepted) return;
     this.#accepted.delete(name);
-    accepted.letter.settle(event);
+    this.#settle(accepted.lane, accepted.letter, event);
     accepted.lane.unsettled--;
     if (event.event === "failed") this.#endStream(accepted.lane, event.reason);
     this.#proceed(accepted.lane);
@@ -113,7 +116,21 @@ export class Outbox {
     const lane = new Lane(name, peer, label);
     this.#lanes.set(name, lane);
     this.#byLabel.set(label, lane);
+    this.#leadWithResends(lane);
     return lane;
+  }
+
+  /** @param {Lane} lane */
+  #leadWithResends(lane) {
+    if (!lane.isForSends) return;
+    for (const letter of [...this.#resends.copiesFor(lane.peer), ...lane.waiting.takeAll()]) lane.waiting.add(letter);
+  }
+
+  /** @param {Lane} lane @param {Letter} letter @param {Line} outcome */
+  #settle(lane, letter, outcome) {
+    if (lane.isForSends && outcome.event === "delivered") this.#resends.onReceipt(lane.peer, letter, outcome.as);
+    else if (lane.isForSends && outcome.outcome === "unknown") this.#resends.onUnknown(lane.peer, letter);
+    letter.settle(outcome);
   }
 
   /** @param {Lane} lane @param {Letter} letter */
@@ -142,9 +159,10 @@ export class Outbox {
     if (lane.waiting.length === 0) return this.#forgetIfDone(lane);
     // Any sooner, the next stream could overtake the last.
     if (lane.hasEnded && lane.unsettled === 0) {
-      if (lane.answers || lane.name.startsWith("send ")) lane.label = newLabel();
+      if (lane.answers || lane.isForSends) lane.label = newLabel();
       lane.hasEnded = lane.isOpen = false;
       this.#byLabel.set(lane.label, lane);
+      this.#leadWithResends(lane);
     }
     this.#queue.offer(lane);
   }
@@ -171,7 +189,7 @@ export class Outbox {
     }
     const answers = lane.answers === lane.label ? undefined : lane.answers;
     const request = { op: "send", stream: lane.label, ...letter.fields, answers, data: letter.base64 };
-    letter.base64 = "";
+    if (letter.fields.key === undefined) letter.base64 = ""; // Or it may have to go again.
     lane.unsettled++;
     this.#queue.onWritten(lane, letter);
     this.#connection.write(request, this.#onReply.bind(this, lane, letter));
@@ -186,7 +204,7 @@ export class Outbox {
       return;
     }
     lane.unsettled--;
-    if (reply === DISCONNECTED) letter.fail(new Failed("disconnected", "unknown"));
+    if (reply === DISCONNECTED) this.#settle(lane, letter, CUT_OFF);
     else letter.fail(new Failed(reply.error, "not_delivered", reply.hint));
     if (!MISTAKES.includes(reply.error)) this.#endStream(lane, reply.error);
     this.#proceed(lane);

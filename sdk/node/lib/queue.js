@@ -25,6 +25,11 @@ export class Queue {
     return this.#front.pop();
   }
 
+  /** @param {T[]} items they come next, in this order */
+  putBack(items) {
+    for (let i = items.length - 1; i >= 0; i--) this.#front.push(items[i]);
+  }
+
   /** @returns {T[]} */
   toArray() {
     return this.#front.slice().reverse().concat(this.#back);

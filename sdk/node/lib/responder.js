@@ -28,21 +28,21 @@ export class Responder {
 
   /** @param {Handler} handler */
   async run(handler) {
-    let until = performance.now() + SLICE_MILLIS;
-    while (this.#inbox.staysOpen()) {
-      const hasMore = this.#beginSome(handler, until);
+    while (true) {
+      await nextTurn(); // By then a message that another reader has taken is in its hands.
+      if (!this.#inbox.staysOpen()) return;
+      const hasMore = this.#beginSome(handler);
       this.#inbox.setStarved(this, !hasMore && this.#inHand < MAX_IN_HAND);
-      // News can come without a turn of the event loop, so only that turn begins a new slice.
-      await (hasMore ? nextTurn() : this.#inbox.isClosed || this.#inbox.news());
-      if (hasMore) until = performance.now() + SLICE_MILLIS;
+      if (!hasMore && !this.#inbox.isClosed) await this.#inbox.news();
     }
   }
 
   /**
    * True if its time ran out first.
-   * @param {Handler} handler @param {number} until
+   * @param {Handler} handler
    */
-  #beginSome(handler, until) {
+  #beginSome(handler) {
+    const until = performance.now() + SLICE_MILLIS;
     for (let first; (first = this.#inbox.lendNext()); ) this.#queue(first);
     for (let streamId; this.#inHand < MAX_IN_HAND && (streamId = this.#nextTurn()) !== undefined; ) {
       const arrival = this.#inbox.takeLent(streamId);
@@ -86,7 +86,8 @@ export class Responder {
       session.drop(message.streamId, message.seq);
     }
     this.#inHand--;
-    if (!this.#inbox.giveBack(message.streamId)) this.#queue(message);
+    if (this.#inbox.hasLent(message.streamId)) this.#queue(message);
+    else this.#inbox.giveBack(message.streamId);
     this.#inbox.wake();
   }
 }

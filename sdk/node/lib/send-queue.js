@@ -21,6 +21,10 @@ export class Lane {
     this.label = label;
   }
 
+  get isForSends() {
+    return this.name.startsWith("send ");
+  }
+
   get isReady() {
     return this.waiting.length > 0 && !this.hasEnded;
   }

@@ -9,8 +9,8 @@ export const CREDIT: number;
 /**
  * The messages that the program has not taken. It passes none whose time is up, or whose connection has ended.
  *
- * An ack covers all earlier messages of its stream. So while a handler has one in hand, its stream is *lent*, and
- * nobody else is given the later ones.
+ * An ack covers all earlier messages of its stream. So while the library has one in hand, for a handler or for a
+ * request, its stream is *lent*, and nobody else is given the later ones.
  */
 export class Inbox {
     /** @param {Session} session the first */
@@ -34,15 +34,16 @@ export class Inbox {
     /** @param {Arrival} arrival */
     add(arrival: Arrival): void;
     take(): Message | undefined;
+    /** @param {string} streamId */
+    lend(streamId: string): boolean;
     /** Lends the stream of the next message, which is also the first that `takeLent` gives. */
     lendNext(): Message | undefined;
     /** @param {string} streamId */
+    hasLent(streamId: string): boolean;
+    /** @param {string} streamId */
     takeLent(streamId: string): Arrival | undefined;
-    /**
-     * False, and the stream stays lent, if more of it is waiting.
-     * @param {string} streamId
-     */
-    giveBack(streamId: string): boolean;
+    /** @param {string} streamId */
+    giveBack(streamId: string): void;
     /**
      * What a reader waits for may be behind mail that nobody can take yet, so a mailbox is read further ahead.
      * @param {unknown} reader @param {boolean} isStarved

@@ -8,6 +8,8 @@ export class Queue<T> {
     add(item: T): void;
     peek(): T | undefined;
     take(): T | undefined;
+    /** @param {T[]} items they come next, in this order */
+    putBack(items: T[]): void;
     /** @returns {T[]} */
     toArray(): T[];
     takeAll(): T[];

@@ -14,6 +14,7 @@ export class Lane {
     name: string;
     peer: string;
     label: string;
+    get isForSends(): boolean;
     get isReady(): boolean;
 }
 /**

@@ -7,6 +7,7 @@ from functools import partial
 from hollowmere._connection import DISCONNECTED, Connection, Line
 from hollowmere._errors import Failed
 from hollowmere._letter import Letter
+from hollowmere._resends import Resends
 from hollowmere._send_queue import Lane, SendQueue
 
 RECONNECT_SECONDS = 60
@@ -14,6 +15,7 @@ RECONNECT_SECONDS = 60
 MAX_LINGERING = 1024
 # Refusals that leave a stream as it was.
 MISTAKES = {"bad_request", "bad_address", "too_large"}
+CUT_OFF: Line = {"event": "failed", "outcome": "unknown", "reason": "disconnected"}
 
 
 def new_label() -> str:
@@ -27,6 +29,7 @@ class Outbox:
         self._connection: Connection | None = None
         self._closed = False
         self._queue = SendQueue(self._write_next)
+        self._resends = Resends()
         self._lanes: dict[tuple[str, str], Lane] = {}
         self._by_label: dict[str, Lane] = {}  # Those whose stream has not ended.
         self._lingering: OrderedDict[Lane, None] = OrderedDict()
@@ -70,15 +73,15 @@ class Outbox:
         self._connection = None
         self._closed = for_good
         self._queue.set_window(0)
-        for _, letter in self._accepted.values():
-            letter.fail(Failed("disconnected", "unknown"))
+        for lane, letter in self._accepted.values():
+            self._settle(lane, letter, CUT_OFF)
         self._accepted.clear()
         self._give_up()  # They must not pass an earlier message whose fate is unknown.
 
     def on_outcome(self, event: Line) -> None:
         if accepted := self._accepted.pop((event["stream"], event["seq"]), None):
             lane, letter = accepted
-            letter.settle(event)
+            self._settle(lane, letter, event)
             lane.unsettled -= 1
             if event["event"] == "failed":
                 self._end_stream(lane, event["reason"])
@@ -91,7 +94,19 @@ class Outbox:
 
     def _new_lane(self, name: tuple[str, str], peer: str, label: str) -> Lane:
         self._lanes[name] = self._by_label[label] = lane = Lane(name, peer, label)
+        self._lead_with_resends(lane)
         return lane
+
+    def _lead_with_resends(self, lane: Lane) -> None:
+        if lane.is_for_sends:
+            lane.waiting.extendleft(reversed(self._resends.copies_for(lane.peer)))
+
+    def _settle(self, lane: Lane, letter: Letter, outcome: Line) -> None:
+        if lane.is_for_sends and outcome["event"] == "delivered":
+            self._resends.on_receipt(lane.peer, letter, outcome["as"])
+        elif lane.is_for_sends and outcome["outcome"] == "unknown":
+            self._resends.on_unknown(lane.peer, letter)
+        letter.settle(outcome)
 
     def _add(self, lane: Lane, letter: Letter) -> None:
         lane.waiting.append(letter)
@@ -117,10 +132,11 @@ class Outbox:
             self._forget_if_done(lane)
             return
         if lane.has_ended and not lane.unsettled:  # Any sooner, the next stream could overtake the last.
-            if lane.answers or lane.name[0] == "send":
+            if lane.answers or lane.is_for_sends:
                 lane.label = new_label()
             lane.has_ended = lane.is_open = False
             self._by_label[lane.label] = lane
+            self._lead_with_resends(lane)
         self._queue.offer(lane)
 
     def _forget_if_done(self, lane: Lane) -> None:
@@ -147,7 +163,8 @@ class Outbox:
         if lane.answers and lane.answers != lane.label:
             request["answers"] = lane.answers
         request["data"] = b2a_base64(letter.content, newline=False).decode()
-        letter.content = b""
+        if "key" not in letter.fields:  # Or it may have to go again.
+            letter.content = b""
         lane.unsettled += 1
         self._queue.on_written(lane, letter)
         self._connection.write(request, partial(self._on_reply, lane, letter))
@@ -160,7 +177,7 @@ class Outbox:
             return
         lane.unsettled -= 1
         if reply is DISCONNECTED:
-            letter.fail(Failed("disconnected", "unknown"))
+            self._settle(lane, letter, CUT_OFF)
         else:
             letter.fail(Failed(reply["error"], "not_delivered", reply["hint"]))
         if reply["error"] not in MISTAKES:

@@ -23,6 +23,10 @@ class Lane:
     is_closing: bool = False
     is_queued: bool = False
 
+    @property
+    def is_for_sends(self) -> bool:
+        return self.name[0] == "send"
+
 
 class SendQueue:
     """Shares the router's window for unanswered sends among peers, by Choudhury and Hahne's dynamic thresholds.

@@ -2,9 +2,10 @@ import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.client.Refusal;
 
-// The program that LibrariesIT drives. peer.py and peer.mjs do the same.
+// The program that ContractIT and LibrariesIT drive. peer.py and peer.mjs do the same.
 
-private final Queue<Event.Message> unread = new ArrayDeque<>();
+private final List<Event> unread = new ArrayList<>();
+private final CompletableFuture<List<CompletableFuture<Long>>> posted = new CompletableFuture<>();
 private final Map<String, String> labels = new HashMap<>();
 private Client me;
 
@@ -39,6 +40,8 @@ private String open(String name, String keeping) throws IOException {
 private void obey(List<String> words) throws IOException {
     switch (words.getFirst()) {
         case "send" -> send(words.get(1), words.subList(2, words.size()));
+        case "post" -> post(words.get(1), Integer.parseInt(words.get(2)), content(words.get(3)));
+        case "await" -> tellOutcomes("posted", posted.join());
         case "ask" -> ask(words.get(1), content(words.get(2)));
         case "read" -> {
             for (int i = 0; i < Integer.parseInt(words.get(1)); i++) {
@@ -60,16 +63,29 @@ private void obey(List<String> words) throws IOException {
 
 private void send(String to, List<String> sizes) throws IOException {
     String label = labels.computeIfAbsent(to, _ -> UUID.randomUUID().toString());
-    for (var accepted : sizes.stream().map(size -> me.send(label, to, content(size))).toList()) {
+    tellOutcomes(label, sizes.stream().map(size -> me.send(label, to, content(size))).toList());
+}
+
+/** On another thread, since a send waits for room. */
+private void post(String to, int count, byte[] data) {
+    Thread sender = Thread.ofPlatform().daemon().start(() ->
+            posted.complete(Stream.generate(() -> me.send("posted", to, data)).limit(count).toList()));
+    while (sender.isAlive() && sender.getState() != Thread.State.WAITING) Thread.yield();
+    IO.println("posted");
+}
+
+private void tellOutcomes(String label, List<CompletableFuture<Long>> sends) throws IOException {
+    for (var accepted : sends) {
         try {
             Client.await(accepted);
         } catch (Refusal refusal) {
             IO.println("failed not_delivered " + refusal.code());
             continue;
         }
-        Event outcome = next(it -> it instanceof Event.Delivered || it instanceof Event.Failed);
+        Event outcome = next(event -> event instanceof Event.Delivered it && it.stream().equals(label)
+                || event instanceof Event.Failed failed && failed.stream().equals(label));
         if (outcome instanceof Event.Failed failed) {
-            labels.remove(to);
+            labels.values().remove(label);
             IO.println("failed " + failed.outcome() + " " + failed.reason());
         } else {
             IO.println(me.deliveredAs(label));
@@ -86,14 +102,13 @@ private void ask(String to, byte[] data) throws IOException {
 }
 
 private Event.Message nextMessage() throws IOException {
-    return unread.isEmpty() ? (Event.Message) next(Event.Message.class::isInstance) : unread.remove();
+    return (Event.Message) next(Event.Message.class::isInstance);
 }
 
 private Event next(Predicate<Event> wanted) throws IOException {
-    while (true) {
-        Event event = me.next();
-        if (wanted.test(event)) return event;
-        if (event instanceof Event.Message message) unread.add(message);
+    for (int i = 0; ; i++) {
+        if (i == unread.size()) unread.add(me.next());
+        if (wanted.test(unread.get(i))) return unread.remove(i);
     }
 }
 

@@ -1,4 +1,4 @@
-// The program that LibrariesIT drives. peer.py and Peer.java do the same.
+// The program that ContractIT and LibrariesIT drive. peer.py and Peer.java do the same.
 
 import { createHash } from "node:crypto";
 import { createInterface } from "node:readline";
@@ -9,6 +9,9 @@ import { Failed, HollowmereError, open } from "hollowmere";
 const content = (/** @type {string} */ size) => Buffer.alloc(Number(size), "abcdefg");
 const describe = (/** @type {Uint8Array} */ data) => `${data.length} ${createHash("sha256").update(data).digest("hex")}`;
 
+/** @type {Promise<string>[]} */
+let posted = [];
+
 /** @param {Message} message */
 function shout(message) {
   if (message.data.length === 13) throw new Error("unlucky");
@@ -17,14 +20,18 @@ function shout(message) {
 
 /** @param {Destination} me @param {string[]} command */
 async function obey(me, [verb, ...words]) {
-  if (verb === "send") {
-    const outcomes = words.slice(1).map((size) =>
-      me.send(words[0], content(size)).then(
-        (receipt) => receipt.kind,
-        (/** @type {Failed} */ failed) => `failed ${failed.outcome} ${failed.code}`,
-      ),
+  const send = (/** @type {string} */ size) =>
+    me.send(words[0], content(size)).then(
+      (receipt) => receipt.kind,
+      (/** @type {Failed} */ failed) => `failed ${failed.outcome} ${failed.code}`,
     );
-    for (const outcome of outcomes) console.log(await outcome);
+  if (verb === "send") {
+    for (const outcome of words.slice(1).map(send)) console.log(await outcome);
+  } else if (verb === "post") {
+    posted = Array.from({ length: Number(words[1]) }, () => send(words[2]));
+    console.log("posted");
+  } else if (verb === "await") {
+    for (const outcome of posted) console.log(await outcome);
   } else if (verb === "ask") {
     console.log("answer", describe((await me.request(words[0], content(words[1]))).data));
   } else if (verb === "read") {

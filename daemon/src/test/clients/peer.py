@@ -1,10 +1,12 @@
-"""The program that LibrariesIT drives. peer.mjs and Peer.java do the same."""
+"""The program that ContractIT and LibrariesIT drive. peer.mjs and Peer.java do the same."""
 
 import asyncio
 import hashlib
 import sys
 
 import hollowmere
+
+POSTED: list[asyncio.Future[hollowmere.Receipt]] = []
 
 
 def content(size: int) -> bytes:
@@ -31,6 +33,12 @@ async def tell(receipt: asyncio.Future[hollowmere.Receipt]) -> None:
 async def obey(me: hollowmere.Destination, verb: str, *words: str) -> None:
     if verb == "send":
         for receipt in [me.send(words[0], content(int(size))) for size in words[1:]]:
+            await tell(receipt)
+    elif verb == "post":
+        POSTED.extend(me.send(words[0], content(int(words[2]))) for _ in range(int(words[1])))
+        print("posted")
+    elif verb == "await":
+        for receipt in POSTED:
             await tell(receipt)
     elif verb == "ask":
         print("answer", describe((await me.request(words[0], content(int(words[1])))).data))

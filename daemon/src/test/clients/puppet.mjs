@@ -13,6 +13,8 @@ const me = await open(data, name === "-" ? undefined : name, { hosts, oneCopy: k
 const title = (/** @type {Message} */ message) => message.text.trim() + (message.again ? " again" : "");
 let release = () => {};
 const released = new Promise((resolve) => (release = () => resolve(undefined)));
+/** @type {((value: unknown) => void)[]} */
+const held = [];
 
 /** @param {string} text @param {Promise<Receipt>} receipt */
 function report(text, receipt) {
@@ -31,17 +33,28 @@ function handle(message) {
   switch (message.text.split("-")[0]) {
     case "wait":
       return released.then(() => message.text.toUpperCase());
+    case "nap":
+    case "hold":
+      return pause(message);
     case "raise":
-      throw new Error("asked to");
+      if (!message.again) throw new Error("asked to");
+      break;
     case "abort":
-      return Promise.reject(Object.create(null));
+      if (!message.again) return Promise.reject(Object.create(null));
+      break;
     case "note":
       return undefined;
     case "big":
       return new Uint8Array(1_000_000);
-    default:
-      return message.text.toUpperCase();
   }
+  return message.text.toUpperCase();
+}
+
+/** @param {Message} message */
+async function pause({ text }) {
+  await new Promise((resume) => (text.startsWith("nap") ? setTimeout(resume, 1000) : held.push(resume)));
+  console.log("finished", text);
+  return text.toUpperCase();
 }
 
 /** @type {Record<string, (...words: string[]) => unknown>} */
@@ -50,21 +63,24 @@ const commands = {
   keyed: (to, text) => report(text, me.send(to, text, { key: text })),
   request: (to, text, seconds) =>
     me.request(to, text, { timeout: Number(seconds) * 1000 }).then(
-      (answer) => console.log("got", title(answer)),
+      (answer) => console.log(`got ${title(answer)}\n${text} answered`),
       ({ code }) => console.log(text, "failed", code),
     ),
   pester(to) {
     me.request(to, "question", { timeout: 0 }).catch(() => {});
     setImmediate(commands.pester, to);
   },
-  async read() {
+  async read(count = "1000000") {
+    let left = Number(count);
     for await (const message of me) {
       console.log("got", title(message));
       message.ack();
+      if (--left === 0) break;
     }
   },
   serve: () => me.onRequest(handle),
   release: () => release(),
+  step: () => held.splice(0).forEach((resume) => resume(undefined)),
   async freeze(seconds) {
     await new Promise(setImmediate);
     console.log("frozen");
@@ -75,9 +91,9 @@ const commands = {
     const { setTimeout } = globalThis;
     Object.assign(globalThis, { setTimeout: (/** @type {() => void} */ run, millis = 0) => setTimeout(run, millis / 1000) });
   },
-  // Asks for the status until it is ready. Each reply is read behind all that the router wrote before it.
+  // Asks for the status until it is ready, or the router has gone. Each reply is read behind all that the router wrote before it.
   async settle() {
-    while (!(await me.call("status")).ready);
+    while (!(await me.call("status").catch(() => ({ ready: true }))).ready);
   },
   address: () => console.log(me.address),
 };

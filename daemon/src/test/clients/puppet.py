@@ -21,8 +21,15 @@ class Puppet:
     def __init__(self, me: hollowmere.Destination) -> None:
         self.me = me
         self.released = asyncio.Event()
+        self.stepped = asyncio.Event()
         self.latest: dict[str, asyncio.Task[None]] = {}
         self.tasks: set[asyncio.Task[None]] = set()
+
+    def start(self, command: str, words: list[str]) -> None:
+        arguments = [self.latest[words[0]], *words[1:]] if command == "cancel" else words
+        self.latest[command] = task = asyncio.create_task(getattr(self, command)(*arguments))
+        self.tasks.add(task)
+        task.add_done_callback(self.tasks.discard)
 
     async def send(self, to: str, text: str, size: str = "0") -> None:
         await self.report(text, self.me.send(to, text.ljust(int(size))))
@@ -33,16 +40,20 @@ class Puppet:
     async def request(self, to: str, text: str, seconds: str) -> None:
         try:
             print("got", title(await self.me.request(to, text, timeout=float(seconds))))
+            print(text, "answered")
         except hollowmere.HollowmereError as error:
             print(text, "failed", error.code)
+        except asyncio.CancelledError:
+            print(text, "cancelled")
 
     async def pester(self, to: str) -> None:
         while True:
             with contextlib.suppress(hollowmere.HollowmereError):
                 await self.me.request(to, "question", timeout=0)
 
-    async def read(self) -> None:
-        async for message in self.me:
+    async def read(self, count: str = "1000000") -> None:
+        for _ in range(int(count)):
+            message = await anext(self.me)
             print("got", title(message))
             message.ack().add_done_callback(lambda counted: counted.exception())
 
@@ -55,9 +66,11 @@ class Puppet:
         match message.text.split("-")[0]:
             case "wait":
                 return self.wait(message)
-            case "raise":
+            case "nap" | "hold":
+                return self.pause(message)
+            case "raise" if not message.again:
                 raise ValueError("asked to")
-            case "abort":
+            case "abort" if not message.again:
                 return self.abort()
             case "note":
                 return None
@@ -69,15 +82,25 @@ class Puppet:
         await self.released.wait()
         return message.text.upper()
 
+    async def pause(self, message: hollowmere.Message) -> str:
+        await (asyncio.sleep(1) if message.text.startswith("nap") else self.stepped.wait())
+        print("finished", message.text)
+        return message.text.upper()
+
+    async def step(self) -> None:
+        self.stepped.set()
+        self.stepped.clear()
+
     async def abort(self) -> str:
         raise asyncio.CancelledError
 
     async def release(self) -> None:
         self.released.set()
 
-    async def cancel(self, command: str, seconds: str = "0") -> None:
-        asyncio.get_running_loop().call_later(float(seconds), self.latest[command].cancel)
-        await asyncio.wait([self.latest[command]])
+    async def cancel(self, task: asyncio.Task[None], seconds: str = "0") -> None:
+        """The command names the kind of call, of which the latest is cancelled."""
+        asyncio.get_running_loop().call_later(float(seconds), task.cancel)
+        await asyncio.wait([task])
         print("cancelled")
 
     async def freeze(self, seconds: str) -> None:
@@ -92,8 +115,9 @@ class Puppet:
 
     async def settle(self) -> None:
         """Asks for the status until it is ready. Each reply is read behind all that the router wrote before it."""
-        while not (await self.me.call("status"))["ready"]:
-            pass
+        with contextlib.suppress(hollowmere.HollowmereError):
+            while not (await self.me.call("status"))["ready"]:
+                pass
 
     async def address(self) -> None:
         print(self.me.address)
@@ -103,6 +127,8 @@ class Puppet:
             print(text, (await receipt).kind)
         except hollowmere.Failed as failed:
             print(text, "failed", failed.outcome, failed.code)
+        except asyncio.CancelledError:
+            print(text, "cancelled")
 
 
 async def main(data: str, name: str, keeping: str) -> None:
@@ -113,9 +139,7 @@ async def main(data: str, name: str, keeping: str) -> None:
         puppet = Puppet(me)
         while line := await asyncio.to_thread(sys.stdin.readline):
             for command, *words in map(str.split, line.split(";")):
-                puppet.latest[command] = task = asyncio.create_task(getattr(puppet, command)(*words))
-                puppet.tasks.add(task)
-                task.add_done_callback(puppet.tasks.discard)
+                puppet.start(command, words)
 
 
 asyncio.run(main(*sys.argv[1:]))

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * }
  * }</pre>
  *
- * <p>Methods that return a future are pipelined, though a send waits while 8 MiB of earlier ones have no reply. Futures complete on the thread that reads the socket, so do not wait
+ * <p>Methods that return a future are pipelined, though a send waits while earlier ones without a reply fill the router's window, of 8 MiB at most. Futures complete on the thread that reads the socket, so do not wait
  * for the router inside their callbacks; they fail with a {@link Refusal}, or with another {@link IOException} if the
  * connection has ended.
  *
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * finished first.
  */
 public final class Client implements Closeable {
-    /** How much of a connection's sends the router lets wait. It reads nothing behind a send that exceeds this. */
+    /** The most of a connection's sends that a router lets wait. It reads nothing behind a send that exceeds this. */
     public static final int MAX_UNANSWERED_BYTES = 8 << 20;
     /** What a message counts for besides its data, in that limit and in a mailbox's credit. */
     public static final int BYTES_PER_MESSAGE = 256;
@@ -119,17 +119,17 @@ public final class Client implements Closeable {
 
     /** Yields the message's number once it is accepted. One {@link Event.Delivered} or {@link Event.Failed} follows. */
     public CompletableFuture<Long> send(String stream, String to, byte[] data) {
-        return send(data, "stream", stream, "to", to, "data", data);
+        return sendOn(stream, data, "stream", stream, "to", to, "data", data);
     }
 
     /** A mailbox stores only one of the messages that this destination sends it with the same {@code key}. */
     public CompletableFuture<Long> send(String stream, String to, byte[] data, String key) {
-        return send(data, "stream", stream, "to", to, "data", data, "key", key);
+        return sendOn(stream, data, "stream", stream, "to", to, "data", data, "key", key);
     }
 
     /** Sends on the stream on which a message arrived. */
     public CompletableFuture<Long> answer(String stream, byte[] data) {
-        return send(data, "stream", stream, "data", data);
+        return sendOn(stream, data, "stream", stream, "data", data);
     }
 
     /** Says that the application has this message, and every earlier one of its stream. */
@@ -229,7 +229,8 @@ public final class Client implements Closeable {
 
     /**
      * Waits for an event. Throws once the connection has ended and every event that came before has been taken. A
-     * message whose deadline has passed is left out, with the rest of its stream; its sender is told of a failure.
+     * message whose deadline has passed is left out, with the rest of its stream; its sender is told of a failure. So is a live one
+     * that comes while 64 MiB, or an eighth of the heap, are unread.
      */
     public Event next() throws IOException {
         while (true) {
@@ -276,16 +277,16 @@ public final class Client implements Closeable {
     }
 
     /** Waits here rather than in the socket, where an {@code ack} that the peer needs would be stuck behind it. */
-    private CompletableFuture<Long> send(byte[] data, Object... fields) {
+    private CompletableFuture<Long> sendOn(String stream, byte[] data, Object... fields) {
         int size = data.length + BYTES_PER_MESSAGE;
         try {
-            unanswered.add(size, !Thread.currentThread().equals(reader));
+            unanswered.add(stream, size, !Thread.currentThread().equals(reader));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return CompletableFuture.failedFuture(new InterruptedIOException());
         }
         return request("send", fields)
-                .whenComplete((reply, failure) -> unanswered.remove(size))
+                .whenComplete((reply, failure) -> unanswered.remove(stream, size))
                 .thenApply(reply -> reply.number("seq"));
     }
 
@@ -316,6 +317,9 @@ public final class Client implements Closeable {
             inbox.end(e);
         } catch (RuntimeException e) {
             inbox.end(new IOException("the router sent a malformed line", e));
+        } catch (Error e) {
+            inbox.end(new IOException("the thread that reads the socket has died", e));
+            throw e;
         }
     }
 
@@ -323,6 +327,7 @@ public final class Client implements Closeable {
         var line = new Fields(new LinkedHashMap<>());
         Json.read(bytes, offset, length, line.all());
         CompletableFuture<Fields> reply = line.all().remove("id") instanceof Long id ? inbox.claim(id) : null;
+        if (line.all().get("send_window") instanceof Long window) unanswered.setWindow(window);
         if (reply == null) onEvent(line);
         else if (line.flag("ok")) reply.complete(line);
         else reply.completeExceptionally(new Refusal(line.text("error"), line.text("hint")));

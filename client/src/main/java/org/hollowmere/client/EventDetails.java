@@ -29,6 +29,10 @@ record EventDetails(
                 line.flag("gap"));
     }
 
+    boolean isLive() {
+        return deadline != Long.MAX_VALUE;
+    }
+
     boolean addsToMessage() {
         return replyTo != null || answers != null || streamId != null || reader != null || gap;
     }

@@ -16,12 +16,15 @@ import org.jspecify.annotations.Nullable;
 /** Passes replies and events from the thread that reads the socket to the application's threads. */
 final class IncomingLines {
     private static final long MAX_UNREAD_BYTES = 8 << 20;
+    /** While a reply is awaited the socket must be read on, so beyond this a live message is left out. */
+    private static final long MAX_KEPT_BYTES =
+            Math.max(10 << 20, Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8));
 
-    private record Unread(Event event, EventDetails details) {}
+    private record Unread(Event event, EventDetails details, boolean isLeftOut) {}
 
     private final Map<Long, CompletableFuture<Fields>> replies = new HashMap<>();
     private final Queue<Unread> events = new ArrayDeque<>();
-    /** For each open stream that has one, the number of the first message that was too late to hand over. */
+    /** For each open stream that has one, the number of the first message that was left out. */
     private final Map<String, Long> droppedFrom = new HashMap<>();
     /** For each open stream that has had a receipt, the last one. */
     private final Map<String, EventDetails> receipts = new HashMap<>();
@@ -46,8 +49,11 @@ final class IncomingLines {
 
     /** Blocks the reading thread while too many events are unread, unless an awaited reply could be behind them. */
     synchronized void add(Event event, EventDetails details) throws InterruptedException {
-        events.add(new Unread(event, details));
-        unreadBytes += size(event);
+        Unread unread = unreadBytes > MAX_KEPT_BYTES && details.isLive() && event instanceof Event.Message it
+                ? new Unread(new Event.Message(it.stream(), "", it.seq(), new byte[0], false), details, true)
+                : new Unread(event, details, false);
+        events.add(unread);
+        unreadBytes += size(unread.event);
         notifyAll();
         while (unreadBytes > MAX_UNREAD_BYTES && replies.isEmpty() && end == null) wait();
     }
@@ -109,7 +115,7 @@ final class IncomingLines {
         }
         if (!(unread.event instanceof Event.Message message)) return true;
         if (unread.details.addsToMessage()) messages.put(message, unread.details);
-        if (System.currentTimeMillis() >= unread.details.deadline())
+        if (unread.isLeftOut || System.currentTimeMillis() >= unread.details.deadline())
             droppedFrom.putIfAbsent(message.stream(), message.seq());
         return !droppedFrom.containsKey(message.stream());
     }

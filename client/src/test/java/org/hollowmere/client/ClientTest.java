@@ -152,6 +152,38 @@ class ClientTest {
     }
 
     @Test
+    void aSendPassesAnotherStreamThatFillsTheWindow() throws Exception {
+        var requests = new BufferedReader(Channels.newReader(router, UTF_8));
+        var opened = client.request("open");
+        say("{'id':0,'ok':true,'send_window':300}");
+        Client.await(opened);
+        var _ = client.answer("stuck", new byte[100]);
+        Thread sender = Thread.ofPlatform().daemon().start(() -> {
+            var _ = client.answer("stuck", new byte[1]);
+        });
+        while (sender.getState() != Thread.State.WAITING) Thread.sleep(10);
+
+        var _ = client.answer("other", new byte[1]);
+        assertThat(requests.lines().limit(3).toList().get(2)).contains("other");
+    }
+
+    @Test
+    void whileAReplyIsAwaitedOnlySoManyLiveMessagesAreKept() throws IOException {
+        var reply = client.request("status");
+        String data = "'data':'" + "A".repeat((1 << 20) / 3 * 4) + "'";
+        for (int seq = 0; seq < 100; seq++)
+            say(message("a", seq, Long.MAX_VALUE - 1).replace("'data':''", data));
+        say("{'event':'published','version':1}", "{'id':0,'ok':true}");
+        Client.await(reply);
+
+        int kept = 0;
+        while (client.next() instanceof Event.Message message)
+            assertThat(message.seq()).isEqualTo(kept++);
+        assertThat(kept).isBetween(10, 64);
+        assertThat(client.ack("a", kept)).isCompletedExceptionally();
+    }
+
+    @Test
     void aRequestFromAnInterruptedThreadIsAnswered() throws IOException {
         Thread.currentThread().interrupt();
         var reply = client.request("status");

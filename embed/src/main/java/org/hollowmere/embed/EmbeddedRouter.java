@@ -56,7 +56,7 @@ public final class EmbeddedRouter implements AutoCloseable {
         return daemon.loop().stopped().copy();
     }
 
-    /** Ends its connections and threads, and frees the data directory. */
+    /** Ends its connections and threads, and frees the data directory. An interrupt does not end the wait for that. */
     @Override
     public void close() {
         if (!closed.getAndSet(true)) daemon.close();

@@ -38,7 +38,11 @@ class EmbeddedRouterIT {
 
         try (Client reader = NETWORK.connect(9);
                 Run hello = runInProject("Hello.java", bootstrap(), reader.open("reader"))) {
-            assertThat(acknowledgeNext(reader)).isEqualTo("Hello");
+            var greeting = (Event.Message) reader.next();
+            assertThat(greeting.data()).asString().isEqualTo("Hello");
+            reader.answer(greeting.stream(), greeting.data()).join();
+            Thread.sleep(2_000); // So that the answer comes before the receipt, as a bot's may.
+            reader.ack(greeting).join();
             assertThat(hello.finish().succeeded()).isEqualTo("They have it.\n");
         }
         assertThat(namesIn(project.resolve("data"))).noneMatch(name -> name.contains("sodium"));
@@ -89,6 +93,39 @@ class EmbeddedRouterIT {
             assertThat(again.stopped()).isNotDone();
         }
         assertThat(again.stopped()).isCompleted();
+    }
+
+    @Test
+    void anInterruptedCloseStillWaitsForTheRouterToStop() throws Exception {
+        for (int start = 0; start < 3; start++) {
+            EmbeddedRouter router = builder("interrupted").start();
+            try (Client owner = router.connect()) {
+                owner.openOneCopyMailbox("box");
+            }
+            Thread.currentThread().interrupt();
+            router.close();
+
+            assertThat(Thread.interrupted()).isTrue();
+            assertThat(router.stopped()).isCompleted();
+        }
+    }
+
+    @Test
+    void theSmallestRouterTakesABurstOfLongMessages() throws Exception {
+        try (EmbeddedRouter router = builder("smallest").memoryMib(64).start();
+                Client sender = router.connect();
+                Client owner = NETWORK.connect(9)) {
+            String address = owner.openOneCopyMailbox("burst");
+            sender.openThrowaway();
+            var replies = Stream.generate(() -> sender.send("burst", address, new byte[1 << 20]))
+                    .limit(10)
+                    .toList();
+
+            for (var reply : replies) {
+                Client.await(reply);
+                assertThat(sender.next()).isInstanceOf(Event.Delivered.class);
+            }
+        }
     }
 
     @Test

@@ -48,6 +48,10 @@ public final class Budget {
         return new Budget(shareLimit, this, pushOut);
     }
 
+    public long limit() {
+        return limit;
+    }
+
     /** A queue that is not draining makes way for any that is, however long they are. */
     public void setStuck(boolean isStuck) {
         stuck = isStuck;

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.hollowmere.client.Client;
+import org.hollowmere.core.stream.Message;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.LocalMemory;
 import org.hollowmere.text.Problem;
@@ -63,6 +64,12 @@ public final class ApiServer implements Closeable {
         Files.deleteIfExists(services.directory().apiSocket());
     }
 
+    /** What one connection may have when it is alone: its share by {@link Budget}, less room for one message beyond that. */
+    private static long sendWindow(long ofAll) {
+        long share = Math.min(ofAll / 3 * 2, ofAll - Message.MAX_DATA - Client.BYTES_PER_MESSAGE);
+        return Math.clamp(share, 1, Client.MAX_UNANSWERED_BYTES);
+    }
+
     private void accept(SelectionKey key) {
         try {
             // All that wait, since applications come back together after a restart, when turns are long.
@@ -84,7 +91,7 @@ public final class ApiServer implements Closeable {
                 services,
                 scratch,
                 longLines,
-                waitingSends.share(Client.MAX_UNANSWERED_BYTES),
+                waitingSends.share(sendWindow(waitingSends.limit())),
                 () -> connections.remove(channel));
         connections.put(channel, connection);
     }

@@ -36,6 +36,7 @@ final class ApiSession {
 
     private final Services services;
     private final OutputQueue outputQueue;
+    private final long sendWindow;
     private final Runnable onUnblocked;
     private final Runnable hangUp;
     private final BooleanSupplier hasInputEnded;
@@ -57,6 +58,7 @@ final class ApiSession {
             BooleanSupplier hasInputEnded) {
         this.services = services;
         this.outputQueue = outputQueue;
+        sendWindow = waitingSends.limit();
         this.onUnblocked = onUnblocked;
         this.hangUp = hangUp;
         this.hasInputEnded = hasInputEnded;
@@ -217,7 +219,7 @@ final class ApiSession {
         if (sleep().isEnabled() && (mailbox ? request.flag("one_copy", false) : publish)) throw Rejection.sleeps();
 
         var attempt = new PendingOpen(
-                request.reply(), services.loop().whileOnline(), this::whyLate, this::releaseDestination);
+                request.reply(), sendWindow, services.loop().whileOnline(), this::whyLate, this::releaseDestination);
         pendingOpen = attempt;
         if (name == null) {
             bindDirect(attempt, new SiteKeys(throwaway, null), publish, slot);
@@ -244,7 +246,7 @@ final class ApiSession {
             throw Rejection.badRequest(e.what() + " " + e.hint());
         }
         var attempt = new PendingOpen(
-                request.reply(), services.loop().whileOnline(), this::whyLate, this::releaseDestination);
+                request.reply(), sendWindow, services.loop().whileOnline(), this::whyLate, this::releaseDestination);
         pendingOpen = attempt;
         withKeysOf(service.name(), attempt, keys -> offerSite(attempt, keys, service));
     }

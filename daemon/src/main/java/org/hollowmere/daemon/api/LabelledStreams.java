@@ -35,8 +35,10 @@ final class LabelledStreams implements Outbox.Listener {
     private final Map<Stream, LabelledStream> byStream = new HashMap<>();
     private final EndedLabels ended = new EndedLabels(REMEMBERED_LABELS);
     private final Timer blockage;
-    /** A send has come although there was no room. Until then other requests are read, such as the peer's ack. */
-    private boolean overrun;
+    /** Its send has come although there was no room, and waits. Until then other requests are read, such as the peer's ack. */
+    private @Nullable LabelledStream overrunBy;
+    /** What its peer had acknowledged when that was last looked at. */
+    private long bytesAtOverrun;
 
     LabelledStreams(Reactor loop, OutputQueue outputQueue, Budget waitingSends) {
         this.loop = loop;
@@ -48,8 +50,8 @@ final class LabelledStreams implements Outbox.Listener {
     boolean canTakeMore() {
         if (waitingSends.hasRoom()) blockage.cancel();
         else blockage.noLaterThan(loop.now() + LONGEST_BLOCKAGE_MILLIS);
-        overrun &= !waitingSends.hasRoom();
-        return !overrun;
+        if (overrunBy != null && (waitingSends.hasRoom() || !overrunBy.isWaiting())) overrunBy = null;
+        return overrunBy == null;
     }
 
     /** {@code answers} is the stored stream that a new one answers, if that is not the one with the same label. */
@@ -83,7 +85,10 @@ final class LabelledStreams implements Outbox.Listener {
         if (to != null && !to.isPeerOf(labelled.stream())) {
             throw Rejection.badRequest("That stream is connected to another address. Use a new label.");
         }
-        overrun = !waitingSends.hasRoom();
+        if (!waitingSends.hasRoom()) {
+            overrunBy = labelled;
+            bytesAtOverrun = labelled.stream().bytesAcknowledged();
+        }
         labelled.send(next, reply);
     }
 
@@ -195,8 +200,16 @@ final class LabelledStreams implements Outbox.Listener {
         return ended.contains(label) || StreamLabels.isRouters(label);
     }
 
+    /** One of them may open another stream. */
+    private boolean isStuckAheadOfUnreadRequests() {
+        if (overrunBy == null) return false;
+        long before = bytesAtOverrun;
+        bytesAtOverrun = overrunBy.stream().bytesAcknowledged();
+        return bytesAtOverrun == before;
+    }
+
     private void giveUpOnLargestQueue() {
-        if (byStream.size() == 1) return; // It blocks no other stream.
+        if (byStream.size() == 1 && !isStuckAheadOfUnreadRequests()) return;
         byStream.values().stream()
                 .filter(LabelledStream::isWaiting)
                 .max(Comparator.comparingLong(LabelledStream::waitingBytes))

@@ -1,6 +1,8 @@
 package org.hollowmere.daemon.api;
 
+import java.util.Map;
 import java.util.function.Supplier;
+import org.hollowmere.client.Json;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.node.Reactor;
@@ -10,13 +12,15 @@ final class PendingOpen {
     private static final long TIMEOUT_MILLIS = 55_000;
 
     private final ApiReply reply;
+    private final long sendWindow;
     private final Runnable onFailed;
     private final Timer timeout;
     private boolean answered;
     private long publishedEarly = -1;
 
-    PendingOpen(ApiReply reply, Reactor loop, Supplier<Rejection> whyLate, Runnable onFailed) {
+    PendingOpen(ApiReply reply, long sendWindow, Reactor loop, Supplier<Rejection> whyLate, Runnable onFailed) {
         this.reply = reply;
+        this.sendWindow = sendWindow;
         this.onFailed = onFailed;
         timeout = loop.after(TIMEOUT_MILLIS, () -> fail(whyLate.get()));
         reply.outputQueue().pauseEvents();
@@ -33,7 +37,9 @@ final class PendingOpen {
     void succeedWith(Object... fields) {
         if (answered) return;
         abandon();
-        reply.ok(fields);
+        Map<String, Object> all = Json.object(fields);
+        all.put("send_window", sendWindow);
+        reply.ok(all);
         reply.outputQueue().resumeEvents();
         if (publishedEarly >= 0) onPublished(publishedEarly);
     }

@@ -35,6 +35,7 @@ class LabelledStreamsTest {
 
     private final OutputQueue outputQueue = new OutputQueue(new Budget(1 << 20), () -> {});
     private final LabelledStreams labelledStreams = new LabelledStreams(reactor, outputQueue, new Budget(1 << 20));
+    private long bytesAcknowledged;
 
     /** Its destination refuses every new stream. */
     private static final class RefusingDestination implements DestinationBinding {
@@ -91,6 +92,29 @@ class LabelledStreamsTest {
         assertThat(labelledStreams.canTakeMore()).isTrue();
         send(labelledStreams, 1);
         assertThat(labelledStreams.canTakeMore()).isFalse();
+    }
+
+    @Test
+    void aConnectionsOnlyStreamIsRefusedOnceItIsStuckAheadOfUnreadRequests() throws Rejection {
+        LabelledStream stream = labelledStreams.add("s", stalledStream());
+        send(labelledStreams, 1 << 20);
+        assertThat(canTakeMoreAfter(11_000)).isTrue();
+        send(labelledStreams, 1);
+        bytesAcknowledged++;
+        assertThat(canTakeMoreAfter(11_000)).as("it is only slow").isFalse();
+
+        assertThat(canTakeMoreAfter(11_000)).isTrue();
+        assertThat(stream.isWaiting()).isFalse();
+    }
+
+    @Test
+    void aSendThatNeedNotWaitStopsNoReading() throws Rejection {
+        labelledStreams.add("s", stalledStream());
+        labelledStreams.add("other", acceptingStream());
+        send(labelledStreams, 1 << 20);
+        var reply = new ApiReply(1, outputQueue, () -> null);
+        labelledStreams.send("other", null, null, new Message(new byte[1]), new RefusingDestination(), reply);
+        assertThat(labelledStreams.canTakeMore()).isTrue();
     }
 
     @Test
@@ -159,6 +183,7 @@ class LabelledStreamsTest {
                 (_, method, _) -> switch (method.getName()) {
                     case "hashCode" -> (Object) 0;
                     case "send" -> (Object) sent.getAndIncrement();
+                    case "bytesAcknowledged" -> (Object) 0L;
                     case "deliveredAs" -> Receipt.ACKNOWLEDGED;
                     default -> (Object) true;
                 });
@@ -178,6 +203,16 @@ class LabelledStreamsTest {
         return (Stream) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Stream.class},
-                (_, method, _) -> method.getName().equals("hashCode") ? (Object) 0 : false);
+                (_, method, _) -> switch (method.getName()) {
+                    case "hashCode" -> (Object) 1;
+                    case "bytesAcknowledged" -> (Object) bytesAcknowledged;
+                    default -> (Object) false;
+                });
+    }
+
+    private boolean canTakeMoreAfter(long millis) {
+        var _ = labelledStreams.canTakeMore();
+        reactor.runFor(millis);
+        return labelledStreams.canTakeMore();
     }
 }

@@ -125,7 +125,7 @@ class MailboxBindingTest {
 
     private MailboxBinding bindReaderWith(long credit) {
         var reply = new ApiReply(1, outputQueue, () -> null);
-        var open = new PendingOpen(reply, loop, () -> Rejection.notReady(mailbox.destination()), () -> {});
+        var open = new PendingOpen(reply, MIB, loop, () -> Rejection.notReady(mailbox.destination()), () -> {});
         var streams = new LabelledStreams(loop, outputQueue, new Budget(MIB));
         var binding = new MailboxBinding(
                 mailbox,

@@ -25,10 +25,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
-/** The same cases for each language's library, on real routers. Java's has no handlers, and does not connect again. */
+/** The same cases for each client of the application socket, on real routers. Java's has no handlers, and does not connect again. */
 class LibrariesIT {
     @RegisterExtension
     static final RealNetwork NETWORK = new RealNetwork(14).withMailHosts();
@@ -42,8 +40,7 @@ class LibrariesIT {
         Library.installed();
     }
 
-    @ParameterizedTest
-    @EnumSource
+    @ForSocketClients
     void aBotAnswersQuestionsOfEverySize(Library library) throws Exception {
         try (Peer bot = start(library, BOTS, "bot", "live").tell("serve");
                 Peer asker = start(nextAfter(library), ASKERS, "-", "live")) {
@@ -55,25 +52,17 @@ class LibrariesIT {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aMistakeFailsOnlyItsOwnMessage(Library library) throws Exception {
-        try (Peer reader = start(library, BOTS, "reader", "live").tell("read 2");
-                Peer sender = start(library, ASKERS, "-", "live")) {
-            String address = reader.line();
-            sender.line();
-            assertThat(sender.tell("send " + address + " 1 " + (MIB + 1) + " 2").lines(3))
-                    .containsExactly("acknowledged", "failed not_delivered too_large", "acknowledged");
-            assertThat(reader.lines(2)).containsExactly(message(0, 1), message(1, 2));
-            assertThat(sender.tell("send x" + address + " 1").line()).isEqualTo("failed not_delivered bad_address");
-            try (Peer twin = start(library, BOTS, "reader", "live")) {
+    @ForSocketClients
+    void aNameThatIsOpenIsRefused(Library library) throws Exception {
+        try (Peer first = start(library, BOTS, "taken", "live")) {
+            first.line();
+            try (Peer twin = start(library, BOTS, "taken", "live")) {
                 assertThat(twin.line()).isEqualTo("error in_use");
             }
         }
     }
 
-    @ParameterizedTest
-    @EnumSource
+    @ForSocketClients
     void aBacklogBeyondTheSendWindowAndTheCreditArrivesInOrder(Library library) throws Exception {
         String address = leaveMailbox(library, "backlog", "file");
         try (Peer sender = start(library, ASKERS, "-", "live")) {
@@ -83,12 +72,11 @@ class LibrariesIT {
         }
         try (Peer reader = start(library, BOTS, "backlog", "file").tell("read 12")) {
             reader.line();
-            for (int seq = 0; seq < 12; seq++) assertThat(reader.line()).isEqualTo(message(seq, MIB));
+            for (int seq = 0; seq < 12; seq++) assertThat(reader.line()).isEqualTo(Peer.message(seq, MIB));
         }
     }
 
-    @ParameterizedTest
-    @EnumSource
+    @ForSocketClients
     void aQuestionThroughADropIsAnsweredWhenTheBotComesBack(Library library) throws Exception {
         String token = Files.readString(NETWORK.mailHosts().token()).strip();
         String drop = leaveMailbox(library, "away", token);
@@ -116,7 +104,7 @@ class LibrariesIT {
             assertThat(sender.tell("ask " + address + " 6").line()).isEqualTo(answer(6));
         }
         try (Peer reader = start(library, BOTS, "unlucky", "file").tell("read 2")) {
-            assertThat(reader.lines(3)).containsExactly(address, message(0, 13), message(1, 4));
+            assertThat(reader.lines(3)).containsExactly(address, Peer.message(0, 13), Peer.message(1, 4));
         }
     }
 
@@ -177,8 +165,7 @@ class LibrariesIT {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource
+    @ForSocketClients
     void aMailboxThatIsReachedOnlyByItsDropStaysSoWhenItIsOpenedAgain(Library library) throws Exception {
         String token = Files.readString(NETWORK.mailHosts().token()).strip();
         String drop = leaveMailbox(library, "unseen", "drop:" + token);
@@ -203,7 +190,7 @@ class LibrariesIT {
             assertThat(sender.lines(2)).containsExactly("first held", "second held");
 
             for (String text : List.of("first", "second")) {
-                Event.Message message = nextMessage(reader);
+                Event.Message message = Peer.nextMessage(reader);
                 assertThat(message.data()).asString().isEqualTo(text);
                 assertThat(message.from()).isEqualTo(from);
             }
@@ -257,14 +244,6 @@ class LibrariesIT {
         }
     }
 
-    private static Event.Message nextMessage(Client reader) throws Exception {
-        while (true) {
-            Event event = reader.poll(Run.TIMEOUT);
-            assertThat(event).isNotNull();
-            if (event instanceof Event.Message message) return message;
-        }
-    }
-
     private static String leaveMailbox(Library library, String name, String keeping) throws Exception {
         try (Peer owner = start(library, BOTS, name, keeping)) {
             String address = owner.line();
@@ -278,7 +257,7 @@ class LibrariesIT {
     }
 
     private static Library nextAfter(Library library) {
-        return Library.values()[(library.ordinal() + 1) % Library.values().length];
+        return Library.values()[(library.ordinal() + 1) % Library.WEB.ordinal()];
     }
 
     private static String data(int router) {
@@ -287,9 +266,5 @@ class LibrariesIT {
 
     private static String answer(int size) throws Exception {
         return "answer " + Peer.describe("ABCDEFG", size);
-    }
-
-    private static String message(int seq, int size) throws Exception {
-        return "message " + seq + " " + Peer.describe("abcdefg", size);
     }
 }

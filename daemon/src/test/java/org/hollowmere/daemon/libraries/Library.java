@@ -8,11 +8,12 @@ import java.util.stream.Stream;
 import org.hollowmere.daemon.fixture.Run;
 import org.jspecify.annotations.Nullable;
 
-/** A language's client of the application socket, and how a project outside the checkout installs and runs it. */
+/** A client, and how a project outside the checkout installs and runs it. */
 enum Library {
     PYTHON("peer.py"),
     NODE("peer.mjs"),
-    JAVA("Peer.java");
+    JAVA("Peer.java"),
+    WEB("web/test/peer.js");
 
     static final Path HOME = Path.of(System.getProperty("hollowmere.home"));
 
@@ -39,6 +40,15 @@ enum Library {
         return project;
     }
 
+    /** It does nothing if ./check has built it. */
+    static void buildForTheWeb() throws Exception {
+        if (!Files.exists(HOME.resolve("web/test/node_modules"))) run(HOME.resolve("web/test"), "npm", "ci");
+        try (Run build = Run.program(HOME.resolve("web/build"), "sdk")) {
+            build.process().waitFor();
+            build.finish().succeeded();
+        }
+    }
+
     static void install(Path project, String forPip, String forNpm) throws Exception {
         Files.writeString(project.resolve("package.json"), "{}");
         run(project, "python3", "-m", "pip", "install", "--no-index", "--target=.", forPip);
@@ -57,7 +67,7 @@ enum Library {
      * The name "-" is a throwaway.
      */
     Peer startPeer(Path data, String name, String keeping) throws Exception {
-        return start(installed().resolve(peer), data.toString(), name, keeping);
+        return start((this == WEB ? HOME : installed()).resolve(peer), data.toString(), name, keeping);
     }
 
     /** Only for Python and Node. */
@@ -68,7 +78,7 @@ enum Library {
     Peer start(Path program, String... arguments) throws IOException {
         List<String> runtime = switch (this) {
             case PYTHON -> List.of("python3", "-u");
-            case NODE -> List.of("node");
+            case NODE, WEB -> List.of("node");
             case JAVA ->
                 List.of(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -11,6 +11,8 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Event;
 import org.hollowmere.daemon.fixture.Run;
 
 /** A program that takes commands, one to a line, and prints what its library reports. */
@@ -33,6 +35,19 @@ final class Peer implements AutoCloseable {
         byte[] data = text.repeat(size / text.length() + 1).substring(0, size).getBytes(UTF_8);
         return size + " "
                 + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(data));
+    }
+
+    /** How a program prints a message of so many bytes that another has sent. */
+    static String message(int seq, int size) throws NoSuchAlgorithmException {
+        return "message " + seq + " " + describe("abcdefg", size);
+    }
+
+    static Event.Message nextMessage(Client reader) throws IOException {
+        while (true) {
+            Event event = reader.poll(Run.TIMEOUT);
+            assertThat(event).as("a message").isNotNull();
+            if (event instanceof Event.Message message) return message;
+        }
     }
 
     Peer tell(String command) throws IOException {
@@ -75,6 +90,7 @@ final class Peer implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        process.descendants().forEach(ProcessHandle::destroyForcibly);
         process.destroyForcibly().onExit().join();
         Files.delete(out);
         Files.delete(err);

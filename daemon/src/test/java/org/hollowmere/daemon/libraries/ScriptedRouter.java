@@ -84,12 +84,17 @@ final class ScriptedRouter implements AutoCloseable {
 
     /** The requests that a puppet makes in answer to all that has been written so far. */
     List<Fields> drain(Peer puppet) throws IOException {
+        return drain(puppet, ROUNDS);
+    }
+
+    /** Those that it makes during so many round trips. */
+    List<Fields> drain(Peer puppet, int rounds) throws IOException {
         var others = new ArrayList<Fields>();
         puppet.tell("settle");
-        for (int round = 1; round <= ROUNDS; round++) {
+        for (int round = 1; round <= rounds; round++) {
             Fields request = next();
             for (; !request.text("op").equals("status"); request = next()) others.add(request);
-            confirm(request, "ready", round == ROUNDS);
+            confirm(request, "ready", round == rounds);
         }
         return others;
     }

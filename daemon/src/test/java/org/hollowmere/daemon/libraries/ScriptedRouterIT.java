@@ -15,8 +15,6 @@ import org.hollowmere.client.SocketPath;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** The libraries' cases that a real router does not bring about on demand. */
 @Timeout(300)
@@ -29,8 +27,7 @@ class ScriptedRouterIT {
         Library.installed();
     }
 
-    @ParameterizedTest
-    @EnumSource
+    @ForSocketClients
     void aLateMessageIsLeftOutWithTheRestOfItsStream(Library library) throws Exception {
         Path data = Files.createDirectory(folder.resolve("a long name ".repeat(12)));
         try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
@@ -52,8 +49,7 @@ class ScriptedRouterIT {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource
+    @ForSocketClients
     void aRouterThatIsNotRunningIsReportedAtOnce(Library library) throws Exception {
         try (Peer peer = library.startPeer(folder, "name", "live")) {
             assertThat(peer.line()).isEqualTo("error disconnected");

@@ -66,6 +66,29 @@ class SendsAndRequestsIT extends ScriptedCases {
     }
 
     @ForHandlers
+    void keyedMessagesOfUnknownFateLeadTheNextStreamToTheirMailbox(Library library) throws Exception {
+        start(library, "live");
+        puppet.tell("keyed box held; keyed box first; send box unkeyed; keyed box second; keyed stranger doubtful");
+        router.deliver(router.next("send"));
+        router.accept(router.next("send"));
+        router.drain(puppet);
+        router.open();
+        assertThat(puppet.lines(5)).contains("first failed unknown disconnected", "second failed unknown disconnected");
+
+        puppet.tell("send box later; send stranger alone");
+        List<Fields> sends = List.of(router.next(), router.next(), router.next(), router.next());
+        assertThat(sends).map(ScriptedRouter::textOf).containsExactly("first", "second", "later", "alone");
+        assertThat(sends.getFirst().text("key")).isEqualTo("first");
+        router.deliver(sends.get(0));
+        router.fail(sends.get(1), router.accept(sends.get(1)), "unknown", "timeout");
+        router.refuse(sends.get(2), "stream_closed");
+        assertThat(puppet.line()).isEqualTo("later failed not_delivered stream_closed");
+
+        puppet.tell("send box last");
+        assertThat(router.drain(puppet)).map(ScriptedRouter::textOf).containsExactly("second", "last");
+    }
+
+    @ForHandlers
     void peersThatTakeNothingLeaveRoomForAnother(Library library) throws Exception {
         start(library, "live");
         for (int peer = 0; peer < 20; peer++)

@@ -3,10 +3,9 @@ package org.hollowmere.web.sdk;
 import static java.util.Objects.requireNonNull;
 
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
@@ -24,14 +23,8 @@ import org.teavm.jso.typedarrays.Int8Array;
 
 /** A throwaway destination, with one stream to each peer that it writes to. All of it runs on the router's thread. */
 final class TabAddress implements Destination.Listener {
-    private record Letter(int id, byte[] data) {}
-
-    /** The application bounds the first by awaiting its sends, and the stream's window bounds the second. */
-    private record Outbox(Queue<Letter> unsent, Queue<Integer> unsettled) {}
-
     private final RouterLoop loop;
-    private final Map<Address, Stream> byPeer = new HashMap<>();
-    private final Map<Stream, Outbox> outboxes = new HashMap<>();
+    private final Map<Address, Lane> lanes = new HashMap<>();
     private final Map<Stream, Integer> numbers = new HashMap<>();
     private final Map<Integer, Stream> byNumber = new HashMap<>();
     private int lastNumber;
@@ -51,7 +44,7 @@ final class TabAddress implements Destination.Listener {
 
     void serve(Fields request) {
         if (request.text("op").equals("send")) {
-            send(request.text("to"), new Letter((int) request.number("id"), request.bytes("data")));
+            send(request.text("to"), (int) request.number("id"), request.bytes("data"));
             return;
         }
         Stream stream = byNumber.get((int) request.number("stream"));
@@ -74,18 +67,7 @@ final class TabAddress implements Destination.Listener {
 
     @Override
     public void onRoom(Stream stream) {
-        Outbox outbox = outboxes.get(stream);
-        while (outbox != null && !outbox.unsent.isEmpty() && stream.hasRoomFor(outbox.unsent.element().data.length)) {
-            Letter letter = outbox.unsent.remove();
-            try {
-                stream.send(new Message(letter.data));
-                outbox.unsettled.add(letter.id);
-            } catch (Refused e) {
-                fail(letter.id, Outcome.NOT_DELIVERED, e.reason().code());
-                stream.close(); // No later one may take its place in the order.
-                return;
-            }
-        }
+        laneOf(stream).ifPresent(Lane::proceed);
     }
 
     @Override
@@ -109,12 +91,12 @@ final class TabAddress implements Destination.Listener {
 
     @Override
     public void onDelivered(Stream stream, long seq) {
-        Inbox.post(Fields.of(Map.of("event", "delivered", "id", oldestUnsettled(stream))));
+        laneOf(stream).ifPresent(Lane::onDelivered);
     }
 
     @Override
     public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
-        fail(oldestUnsettled(stream), outcome, reason.code());
+        laneOf(stream).ifPresent(lane -> lane.onFailed(outcome, reason));
     }
 
     @Override
@@ -124,37 +106,26 @@ final class TabAddress implements Destination.Listener {
             byNumber.remove(number);
             Inbox.post(Fields.of(Map.of("event", "closed", "stream", number)));
         }
-        byPeer.remove(stream.peer(), stream);
-        Outbox outbox = outboxes.remove(stream);
-        if (outbox != null) outbox.unsent.forEach(letter -> fail(letter.id, Outcome.NOT_DELIVERED, reason.code()));
+        laneOf(stream).ifPresent(lane -> lane.onClosed(reason));
     }
 
-    private void send(String to, Letter letter) {
+    private void send(String to, int id, byte[] data) {
+        if (data.length > Message.MAX_DATA) {
+            Lane.refuse(id, Reason.TOO_LARGE);
+            return;
+        }
         try {
-            if (letter.data.length > Message.MAX_DATA) {
-                fail(letter.id, Outcome.NOT_DELIVERED, "too_large");
-                return;
-            }
-            Address peer = Address.parse(to);
-            Stream stream = byPeer.get(peer);
-            if (stream == null) stream = requireNonNull(destination).connect(peer);
-            byPeer.put(peer, stream);
-            outboxes.computeIfAbsent(stream, _ -> new Outbox(new ArrayDeque<>(), new ArrayDeque<>()))
-                    .unsent
-                    .add(letter);
-            onRoom(stream);
+            lanes.computeIfAbsent(Address.parse(to), this::newLane).add(id, data);
         } catch (Malformed _) {
-            fail(letter.id, Outcome.NOT_DELIVERED, "bad_address");
-        } catch (Refused e) {
-            fail(letter.id, Outcome.NOT_DELIVERED, e.reason().code());
+            Lane.refuse(id, Reason.BAD_ADDRESS);
         }
     }
 
-    private int oldestUnsettled(Stream stream) {
-        return requireNonNull(outboxes.get(stream)).unsettled.remove();
+    private Lane newLane(Address peer) {
+        return new Lane(loop, requireNonNull(destination), peer, () -> lanes.remove(peer));
     }
 
-    private static void fail(int id, Outcome outcome, String reason) {
-        Inbox.post(Fields.of(Map.of("event", "failed", "id", id, "outcome", outcome.code(), "reason", reason)));
+    private Optional<Lane> laneOf(Stream stream) {
+        return Optional.ofNullable(lanes.get(stream.peer())).filter(lane -> lane.uses(stream));
     }
 }

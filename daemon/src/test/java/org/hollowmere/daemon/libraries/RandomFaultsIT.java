@@ -1,0 +1,191 @@
+package org.hollowmere.daemon.libraries;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.hollowmere.client.Fields;
+import org.hollowmere.daemon.libraries.ModelRouter.Incoming;
+import org.hollowmere.testing.Seeds;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * A program is cancelled, timed out, frozen and made to raise errors wherever it can wait, while its router fails and restarts.
+ * The seed gives the steps. The program's timers are real, and the contract must hold however they fall.
+ */
+@SuppressWarnings("NullAway.Init") // The test begins by setting them.
+class RandomFaultsIT extends ScriptedCases {
+    private static final int STEPS = 400;
+    private static final List<String> PEERS = List.of("ann", "ben", "cat");
+    private static final List<String> KINDS =
+            List.of("plain", "plain", "plain", "note", "note", "nap", "nap", "hold", "hold", "hold");
+
+    private final List<String> calls = new ArrayList<>();
+    private final Set<String> cancellable = new HashSet<>();
+    private final Set<String> begun = new HashSet<>();
+    private final Set<String> finished = new HashSet<>();
+    private final Set<String> read = new HashSet<>();
+    private final List<String> outcomes = new ArrayList<>();
+    private SplittableRandom random;
+    private ModelRouter model;
+    private boolean isMailbox;
+    private boolean isServing;
+    private int linesJudged;
+    private int texts;
+
+    static Stream<Arguments> runs() {
+        return Stream.of(Library.PYTHON, Library.NODE)
+                .flatMap(library -> LongStream.range(0, Long.getLong("hollowmere.runs", 6))
+                        .mapToObj(run -> Arguments.of(library, run % 3 == 2 ? "live" : "file", Seeds.of(run))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("runs")
+    void theContractHolds(Library library, String keeping, long seed) throws Exception {
+        random = new SplittableRandom(seed);
+        isMailbox = keeping.equals("file");
+        model = new ModelRouter(router, random, isMailbox);
+        start(library, keeping, "send_window", ModelRouter.WINDOW);
+        puppet.tell("hurry");
+        for (int step = 0; step < STEPS; step++) {
+            var commands = new ArrayList<String>();
+            for (int i = random.nextInt(4); i > 0; i--) act(library, commands);
+            if (!commands.isEmpty()) puppet.tell(String.join(";", commands));
+            model.step(false);
+            exchange();
+            if (random.nextInt(60) == 0) model.restart();
+        }
+
+        model.step(true); // A handler raises only at a message's first showing.
+        exchange();
+        model.restart();
+        if (!isServing) puppet.tell("serve");
+        while (outcomes.size() < calls.size()
+                || (isMailbox && !model.incoming.stream().allMatch(this::isAcknowledged))) {
+            puppet.tell("step");
+            model.step(true);
+            exchange();
+        }
+        assertThat(outcomes).map(line -> line.split(" ", -1)[0]).containsExactlyInAnyOrderElementsOf(calls);
+        for (String peer : PEERS) {
+            assertThat(model.delivered.stream().filter(text -> text.startsWith("send-" + peer)))
+                    .isSorted();
+        }
+        assertThat(finished).hasSizeGreaterThan(10);
+    }
+
+    private void act(Library library, List<String> commands) {
+        texts++;
+        String peer = PEERS.get(random.nextInt(PEERS.size()));
+        String name = peer + "-" + (100_000 + texts);
+        switch (random.nextInt(16)) {
+            case 0, 1, 2, 3, 4 -> arrive(peer, name);
+            case 5, 6, 7 ->
+                call(commands, "send", peer, "send-" + name, random.nextBoolean() ? 0 : random.nextInt(40_000));
+            case 8, 9 -> call(commands, "request", peer, "ask-" + name, 1 << random.nextInt(10));
+            case 10 -> commands.add("step");
+            case 11 -> commands.add("freeze 0.01");
+            case 12 -> {
+                if (random.nextInt(4) > 0) return;
+                commands.add("read " + random.nextInt(1, 4));
+                cancellable.add("read");
+            }
+            case 13 -> {
+                if (!isServing) commands.add("serve");
+                else if (library == Library.PYTHON) commands.add("cancel serve");
+                isServing = !isServing || library != Library.PYTHON;
+            }
+            default -> {
+                String command = List.of("read", "request", "send").get(random.nextInt(3));
+                if (library == Library.PYTHON && cancellable.remove(command))
+                    commands.add("cancel " + command + " " + random.nextInt(20));
+            }
+        }
+    }
+
+    private void call(List<String> commands, String command, String to, String text, int more) {
+        commands.add(command + " " + to + " " + text + " " + more);
+        calls.add(text);
+        cancellable.add(command);
+    }
+
+    private void arrive(String peer, String name) {
+        List<Incoming> open =
+                model.incoming.stream().filter(it -> it.answered().isEmpty()).toList();
+        if (open.size() < 3 || random.nextInt(8) == 0) {
+            model.incoming.add(new Incoming("in-" + name, peer, "", new ArrayList<>()));
+            return;
+        }
+        String kind = random.nextInt(40) > 0
+                ? KINDS.get(random.nextInt(KINDS.size()))
+                : random.nextBoolean() ? "raise" : "abort";
+        open.get(open.size() - 1 - random.nextInt(3)).texts().add(kind + "-" + name);
+    }
+
+    private void exchange() throws Exception {
+        for (Fields request : router.drain(puppet, 3)) model.onRequest(request);
+        List<String> lines = puppet.allLines();
+        lines.subList(linesJudged, lines.size()).forEach(this::judge);
+        linesJudged = lines.size();
+        model.incoming.forEach(this::judgeAcks);
+    }
+
+    private void judge(String line) {
+        String[] words = line.split(" ", -1);
+        switch (words[0]) {
+            case "handling", "got" -> onShown(words[1], words[0].equals("got"), words.length > 2);
+            case "finished" -> finished.add(words[1]);
+            case "me", "frozen", "cancelled" -> {}
+            default -> {
+                outcomes.add(line);
+                if (words[1].equals("held")) assertThat(model.delivered).contains(words[0]);
+                if (line.contains("not_delivered"))
+                    assertThat(model.mayHaveArrived).doesNotContain(words[0]);
+                if (words[1].equals("answered")) assertThat(read).contains("re-" + words[0]);
+            }
+        }
+    }
+
+    private void onShown(String text, boolean isRead, boolean again) {
+        assertThat(begun.add(text) || again)
+                .as("%s is shown once, or as shown again", text)
+                .isTrue();
+        for (Incoming stream : model.incoming) {
+            int seq = stream.texts().indexOf(text);
+            if (seq > 0)
+                assertThat(finished)
+                        .as("what precedes " + text)
+                        .contains(stream.texts().get(seq - 1));
+        }
+        if (isRead) read.add(text);
+        if (isRead || !text.matches(again ? "(nap|hold)-.*" : "(nap|hold|raise|abort)-.*")) finished.add(text);
+    }
+
+    private void judgeAcks(Incoming stream) {
+        // A reader's own ack covers the questions before it, answered or not.
+        boolean needsReceipts = isMailbox && stream.answered().isEmpty();
+        for (int seq = (int) router.acked(stream.id()); seq >= 0; seq--) {
+            String text = stream.texts().get(seq);
+            assertThat(finished.contains(text))
+                    .as("%s was finished before its ack", text)
+                    .isTrue();
+            needsReceipts &= !read.contains(text);
+            if (needsReceipts && !text.startsWith("note-"))
+                assertThat(model.delivered.contains(text.toUpperCase(Locale.ROOT)))
+                        .as("%s was answered before its ack", text)
+                        .isTrue();
+        }
+    }
+
+    private boolean isAcknowledged(Incoming stream) {
+        return router.acked(stream.id()) == stream.texts().size() - 1;
+    }
+}

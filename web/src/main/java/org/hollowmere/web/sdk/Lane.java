@@ -1,0 +1,110 @@
+package org.hollowmere.web.sdk;
+
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.OutcomeDeadline;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.node.Reactor;
+import org.hollowmere.web.browser.Fields;
+import org.hollowmere.web.browser.Inbox;
+import org.jspecify.annotations.Nullable;
+
+/** The messages to one peer. They take one stream after another, and never two at once, so that they arrive in order. */
+final class Lane {
+    private record Letter(int id, byte[] data, long giveUpAt) {}
+
+    private final Reactor loop;
+    private final Destination from;
+    private final Address peer;
+    private final Runnable onIdle;
+    private final Timer timer;
+    /** Bounded by the time that each may wait. */
+    private final Queue<Letter> unsent = new ArrayDeque<>();
+    /** Bounded by the stream's window. */
+    private final Queue<Integer> unsettled = new ArrayDeque<>();
+
+    private @Nullable Stream stream;
+    /** The stream takes no more, and what is unsent waits for the next. */
+    private boolean hasEnded;
+
+    Lane(Reactor loop, Destination from, Address peer, Runnable onIdle) {
+        this.loop = loop;
+        this.from = from;
+        this.peer = peer;
+        this.onIdle = onIdle;
+        timer = loop.timer(this::proceed);
+    }
+
+    static void refuse(int id, Reason reason) {
+        fail(id, Outcome.NOT_DELIVERED, reason);
+    }
+
+    boolean uses(Stream other) {
+        return other.equals(stream);
+    }
+
+    void add(int id, byte[] data) {
+        unsent.add(new Letter(id, data, loop.now() + OutcomeDeadline.REFUSE_AFTER_MILLIS));
+        proceed();
+    }
+
+    void proceed() {
+        try {
+            if (!unsent.isEmpty() && loop.now() >= unsent.element().giveUpAt) giveUp(Reason.NO_CAPACITY);
+            if (stream == null && !unsent.isEmpty()) stream = from.connect(peer);
+            while (stream != null
+                    && !hasEnded
+                    && !unsent.isEmpty()
+                    && stream.hasRoomFor(unsent.element().data.length)) {
+                stream.send(new Message(unsent.element().data));
+                unsettled.add(unsent.remove().id);
+            }
+        } catch (Refused e) {
+            giveUp(e.reason());
+        }
+        if (unsent.isEmpty()) timer.cancel();
+        else timer.at(unsent.element().giveUpAt);
+        if (unsent.isEmpty() && stream == null) onIdle.run();
+    }
+
+    void onDelivered() {
+        Inbox.post(Fields.of(Map.of("event", "delivered", "id", unsettled.remove())));
+    }
+
+    void onFailed(Outcome outcome, Reason reason) {
+        fail(unsettled.remove(), outcome, reason);
+        if (!hasEnded) refuseUnsent(reason);
+        hasEnded = true;
+    }
+
+    void onClosed(Reason reason) {
+        if (!hasEnded) refuseUnsent(reason);
+        stream = null;
+        hasEnded = false;
+        timer.after(0);
+    }
+
+    /** It ends the stream, so that no later message takes a refused one's place in the order. */
+    private void giveUp(Reason reason) {
+        refuseUnsent(reason);
+        if (stream == null || hasEnded) return;
+        hasEnded = true;
+        stream.close();
+    }
+
+    private void refuseUnsent(Reason reason) {
+        while (!unsent.isEmpty()) refuse(unsent.remove().id, reason);
+    }
+
+    private static void fail(int id, Outcome outcome, Reason reason) {
+        Inbox.post(Fields.of(Map.of("event", "failed", "id", id, "outcome", outcome.code(), "reason", reason.code())));
+    }
+}
