@@ -8,7 +8,7 @@ An answer whose `request` had timed out, or that answered a plain `send`, went t
 
 **The cause.** Nothing looked at `answers`.
 
-**The cure** is the rule of automatic e-mail responders: an answer is not answered. The handler still gets it, and it is acknowledged, but the result is not sent, and that is logged.
+**The cure** is the rule of automatic e-mail responders: an answer is not answered, by [the side that began the conversation](follow-up-is-erased-unanswered.md). The handler still gets it, and it is acknowledged, but the result is not sent, and that is logged.
 Sparing the answers to `send` would have kept more programs as they were, and would have left the loop that one greeting between two bots starts.
 
-**The cost.** A program that carried on a conversation by returning from its handler, on a stream that it had opened itself, must call `message.reply`.
+**The cost.** A program that carried on a conversation by returning from its handler, in a conversation that it had begun itself, must call `message.reply`.

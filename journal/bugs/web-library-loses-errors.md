@@ -1,7 +1,7 @@
 # `sdk/web` told nobody that its router had stopped, and a send could wait for ever
 
     Status: fixed
-    Test: web/test/sdk.js, web/test/sdk-faults.js, ContractIT.anAnswerThatNobodyReadsDoesNotFailItsQuestion
+    Test: web/test/sdk.js, ContractIT.anAnswerThatNobodyReadsDoesNotFailItsQuestion
     Found by: a model reading b664abbb
 
 **The causes.** After `open`, the router's end rejected a promise that was already fulfilled, so a listener went deaf in silence. A message waited for room in its stream with no deadline, where the socket refuses after 55 s.

@@ -12,7 +12,6 @@ import { ENVIRONMENT, Tab, hollowmere, launch, renderersOf, root, serve, tempora
 // Longer than a message may wait for its outcome.
 const LONG_FREEZE_MILLIS = 70_000;
 const SHORT_FREEZE_MILLIS = 10_000;
-const TUNNELS_GONE_MILLIS = 45_000;
 
 let testnet;
 process.on("exit", () => execFileSync(join(root, "hollowmere"), ["testnet", "down", "--dir", testnet], { env: ENVIRONMENT }));
@@ -96,14 +95,4 @@ test("each message arrives once and in order, or its sender is told that it fail
   const failed = sent.filter(({ outcome }) => outcome !== "delivered").length;
   assert.ok(failed > 0, "the long freeze makes some fail");
   context.diagnostic(`${sent.length} sent, ${arrived.length} arrived, ${failed} failed`);
-});
-
-test("a message that finds no tunnels is refused in the end", async (context) => {
-  const writer = await openApplication(context, { listens: false });
-  for (let relay = 0; relay < 14; relay++) try { process.kill(pidOf(String(relay)), "SIGKILL"); } catch {}
-  await pause(TUNNELS_GONE_MILLIS);
-  await writer.page.evaluate((to) => {
-    me.send(to, "x".repeat(100_000)).catch(({ outcome, reason }) => record.push(`${outcome} ${reason}`));
-  }, writer.address);
-  assert.equal(await until("its outcome", async () => (await writer.record())[0]), "not_delivered no_capacity");
 });

@@ -1,4 +1,5 @@
 import { warn } from "./errors.js";
+import { beganHere } from "./labels.js";
 import { MAX_DATA, toBytes, tooLarge } from "./letter.js";
 import { Queue } from "./queue.js";
 import { Tally } from "./tally.js";
@@ -70,7 +71,7 @@ export class Answers {
   give(arrival, answer) {
     const { message, session } = arrival;
     let content = answer === undefined || answer === null ? undefined : toBytes(answer);
-    if (content && message.answers !== undefined) {
+    if (content && beganHere(message)) {
       warn("A handler's result for an answer is not sent, or two bots could answer each other for ever");
       content = undefined;
     }
@@ -120,7 +121,7 @@ export class Answers {
     for (const owed of backlog.owed.toArray()) {
       if (!owed.content) continue;
       backlog.underWay++;
-      backlog.session.reply(backlog.stream, backlog.asker, owed.content, backlog.failures > 0).then(
+      backlog.session.reply(backlog.stream, backlog.asker, owed.content, { isResponse: true, anew: backlog.failures > 0 }).then(
         () => this.#onOutcome(backlog, owed, undefined),
         (error) => this.#onOutcome(backlog, owed, error),
       );

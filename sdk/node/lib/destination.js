@@ -5,8 +5,9 @@ import { Answers } from "./answers.js";
 import { Connection } from "./connection.js";
 import { Failed, HollowmereError, warn } from "./errors.js";
 import { CREDIT, Inbox } from "./inbox.js";
+import { questionLabel, questionOf } from "./labels.js";
 import { Letter } from "./letter.js";
-import { newLabel, Outbox } from "./outbox.js";
+import { Outbox, peerOf } from "./outbox.js";
 import { Responder } from "./responder.js";
 import { Session } from "./session.js";
 
@@ -60,6 +61,8 @@ export class Destination {
   #responder;
   /** @type {Map<string, {resolve: (answer: Arrival) => void, reject: (error: Error) => void}>} */
   #questions = new Map();
+  /** @type {Map<string, string>} The label of the latest request of each question. */
+  #repeats = new Map();
   /** @type {Connection | undefined} The latest, which may not have reached the router yet. */
   #dialled;
 
@@ -104,7 +107,9 @@ export class Destination {
     if (/^\s*hollowmere:drop:/i.test(to) && !this.#opening.mailbox && !this.#opening.publish) {
       throw new Failed("bad_request", "not_delivered", "No answer could come back. Open a mailbox with hosts.");
     }
-    const [label, question] = [newLabel(), letterTo(to, data, key)];
+    const question = letterTo(to, data, key);
+    const label = questionLabel(peerOf(question), key);
+    this.#repeats.set(questionOf(label), label);
     let timer;
     try {
       /** @type {Arrival} */
@@ -127,6 +132,7 @@ export class Destination {
       throw error;
     } finally {
       clearTimeout(timer);
+      if (this.#repeats.get(questionOf(label)) === label) this.#repeats.delete(questionOf(label));
       this.#inbox.setStarved(label, false);
     }
   }
@@ -230,7 +236,8 @@ export class Destination {
   /** @param {Arrival} arrival */
   #onMessage(arrival) {
     const { message, session } = arrival;
-    const label = message.answers ?? message.stream;
+    const named = message.answers ?? message.stream;
+    const label = this.#questions.has(named) ? named : (this.#repeats.get(questionOf(named)) ?? named);
     if (this.#questions.has(label) && session.admits(message) && this.#inbox.lend(message.streamId)) {
       this.#takeQuestion(label)?.resolve(arrival);
     } else {

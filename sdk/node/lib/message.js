@@ -1,3 +1,5 @@
+import { beganHere } from "./labels.js";
+
 /** @import { Line } from "./connection.js" */
 /** @import { Session } from "./session.js" */
 
@@ -42,6 +44,9 @@ export class Message {
    * @param {Uint8Array | string} data
    */
   reply(data) {
-    return this.#session.reply(this.stream, this.sender, data);
+    const isResponse = !beganHere(this);
+    // Under the router's label, what comes back would look like a conversation that the peer began.
+    const anew = this.#session.isMailbox && !isResponse && this.stream !== this.answers;
+    return this.#session.reply(this.stream, this.sender, data, { isResponse, anew });
   }
 }

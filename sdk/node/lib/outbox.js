@@ -1,6 +1,6 @@
-import { randomUUID } from "node:crypto";
 import { DISCONNECTED } from "./connection.js";
 import { Failed } from "./errors.js";
+import { newLabel } from "./labels.js";
 import { Resends } from "./resends.js";
 import { Lane, SendQueue } from "./send-queue.js";
 
@@ -8,15 +8,11 @@ import { Lane, SendQueue } from "./send-queue.js";
 /** @import { Letter } from "./letter.js" */
 
 const RECONNECT_MILLIS = 60_000;
-// Streams that only wait for more to answer, or for a late answer. A connection may have only so many.
+// Of our streams that only wait for a late answer, and of those that carry answers. A connection may have only so many.
 const MAX_LINGERING = 1024;
 // Refusals that leave a stream as it was.
 const MISTAKES = ["bad_request", "bad_address", "too_large"];
 const CUT_OFF = { event: "failed", outcome: "unknown", reason: "disconnected" };
-
-export function newLabel() {
-  return randomUUID();
-}
 
 /** Takes each letter to its one outcome, in the order of its lane. While the router is away, new ones wait. */
 export class Outbox {
@@ -26,7 +22,8 @@ export class Outbox {
   #resends = new Resends();
   /** @type {Map<string, Lane>} */ #lanes = new Map();
   /** @type {Map<string, Lane>} Those whose stream has not ended. */ #byLabel = new Map();
-  /** @type {Set<Lane>} */ #lingering = new Set();
+  /** @type {Set<Lane>} */ #lingeringQuestions = new Set();
+  /** @type {Set<Lane>} */ #lingeringAnswers = new Set();
   /** @type {Map<string, {lane: Lane, letter: Letter}>} */ #accepted = new Map();
   /** @type {NodeJS.Timeout | undefined} */ #patience;
 
@@ -46,15 +43,17 @@ export class Outbox {
 
   /**
    * Once a stored stream has ended, or with `anew`, its answers take another.
-   * @param {string} stream @param {string} peer @param {Letter} letter @param {boolean} isStored @param {boolean} anew
+   * @param {string} stream @param {string} peer @param {Letter} letter
+   * @param {{isStored: boolean, isResponse: boolean, anew: boolean}} how
    */
-  reply(stream, peer, letter, isStored, anew) {
+  reply(stream, peer, letter, { isStored, isResponse, anew }) {
     let lane = this.#lanes.get(`reply ${stream}`) ?? this.#byLabel.get(stream);
     if (!lane) {
-      lane = this.#newLane(`reply ${stream}`, peer, anew ? newLabel() : stream);
+      lane = this.#newLane(`reply ${stream}`, peer, anew ? newLabel(isResponse) : stream);
       if (isStored) lane.answers = stream;
+      lane.isResponse = isResponse;
     }
-    if (lane.answers) this.#linger(lane);
+    if (lane.answers) lane.isClosing = false;
     this.#add(lane, letter);
   }
 
@@ -130,6 +129,9 @@ export class Outbox {
   #settle(lane, letter, outcome) {
     if (lane.isForSends && outcome.event === "delivered") this.#resends.onReceipt(lane.peer, letter, outcome.as);
     else if (lane.isForSends && outcome.outcome === "unknown") this.#resends.onUnknown(lane.peer, letter);
+    else if (lane.answers && outcome.event === "delivered" && ("until" in outcome || lane.label !== lane.answers)) {
+      this.#linger(lane); // We opened its stream. One that the asker opened is the asker's to close.
+    }
     letter.settle(outcome);
   }
 
@@ -143,23 +145,30 @@ export class Outbox {
 
   /** @param {Lane} lane */
   #linger(lane) {
-    lane.isClosing = false;
-    this.#lingering.delete(lane);
-    this.#lingering.add(lane);
-    if (this.#lingering.size <= MAX_LINGERING) return;
-    const [oldest] = this.#lingering;
-    this.#lingering.delete(oldest);
+    const lanes = this.#lingeringLike(lane);
+    lanes.delete(lane);
+    lanes.add(lane);
+    if (lanes.size <= MAX_LINGERING) return;
+    const [oldest] = lanes;
+    lanes.delete(oldest);
     oldest.isClosing = true;
     this.#proceed(oldest);
   }
 
   /** @param {Lane} lane */
+  #lingeringLike(lane) {
+    return lane.answers ? this.#lingeringAnswers : this.#lingeringQuestions;
+  }
+
+  /** @param {Lane} lane */
   #proceed(lane) {
+    if (lane.unsettled === 0) lane.waiting.putBack(lane.returned.splice(0));
     while (lane.waiting.peek()?.isDone) lane.waiting.take();
     if (lane.waiting.length === 0) return this.#forgetIfDone(lane);
     // Any sooner, the next stream could overtake the last.
     if (lane.hasEnded && lane.unsettled === 0) {
-      if (lane.answers || lane.isForSends) lane.label = newLabel();
+      if (lane.answers || lane.isForSends) lane.label = newLabel(lane.isResponse);
+      this.#lingeringLike(lane).delete(lane);
       lane.hasEnded = lane.isOpen = false;
       this.#byLabel.set(lane.label, lane);
       this.#leadWithResends(lane);
@@ -170,11 +179,9 @@ export class Outbox {
   /** @param {Lane} lane */
   #forgetIfDone(lane) {
     const hasStream = lane.isOpen && !lane.hasEnded;
-    // The lane of a stored stream outlasts its own, to know that the next answer needs a new label.
-    const isNeeded = (hasStream || lane.answers) && !lane.isClosing;
-    if (lane.unsettled > 0 || isNeeded || this.#lanes.get(lane.name) !== lane) return;
+    if (lane.unsettled > 0 || (hasStream && !lane.isClosing) || this.#lanes.get(lane.name) !== lane) return;
     this.#lanes.delete(lane.name);
-    this.#lingering.delete(lane);
+    this.#lingeringLike(lane).delete(lane);
     if (!lane.hasEnded) this.#byLabel.delete(lane.label);
     if (hasStream) this.#connection?.write({ op: "close", stream: lane.label });
   }
@@ -189,7 +196,6 @@ export class Outbox {
     }
     const answers = lane.answers === lane.label ? undefined : lane.answers;
     const request = { op: "send", stream: lane.label, ...letter.fields, answers, data: letter.base64 };
-    if (letter.fields.key === undefined) letter.base64 = ""; // Or it may have to go again.
     lane.unsettled++;
     this.#queue.onWritten(lane, letter);
     this.#connection.write(request, this.#onReply.bind(this, lane, letter));
@@ -200,12 +206,20 @@ export class Outbox {
     this.#queue.onAnswered(lane, letter);
     if (reply.ok) {
       lane.isOpen = true;
+      if (letter.fields.key === undefined) letter.base64 = ""; // Or it may have to go again.
       this.#accepted.set(`${reply.seq} ${lane.label}`, { lane, letter });
       return;
     }
     lane.unsettled--;
-    if (reply === DISCONNECTED) this.#settle(lane, letter, CUT_OFF);
-    else letter.fail(new Failed(reply.error, "not_delivered", reply.hint));
+    if (reply.error === "stream_closed" && lane.isUntried && (lane.returned.length > 0 || !lane.hasEnded)) {
+      lane.returned.push(letter);
+      lane.hasEnded = true;
+      this.#byLabel.delete(lane.label);
+    } else if (reply === DISCONNECTED) {
+      this.#settle(lane, letter, CUT_OFF);
+    } else {
+      letter.fail(new Failed(reply.error, "not_delivered", reply.hint));
+    }
     if (!MISTAKES.includes(reply.error)) this.#endStream(lane, reply.error);
     this.#proceed(lane);
   }
@@ -228,7 +242,8 @@ export class Outbox {
     for (const lane of this.#lanes.values()) for (const letter of lane.waiting.takeAll()) letter.fail(notConnected());
     this.#lanes.clear();
     this.#byLabel.clear();
-    this.#lingering.clear();
+    this.#lingeringQuestions.clear();
+    this.#lingeringAnswers.clear();
     this.#queue.clear();
   }
 
@@ -242,7 +257,7 @@ export class Outbox {
  * White space and capitals do not make another address.
  * @param {Letter} letter
  */
-function peerOf(letter) {
+export function peerOf(letter) {
   return letter.fields.to.replace(/\s/g, "").toLowerCase();
 }
 

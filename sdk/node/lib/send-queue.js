@@ -6,6 +6,8 @@ import { Tally } from "./tally.js";
 /** Letters that must arrive in order. They take one stream after another, and never two at once. */
 export class Lane {
   /** @type {string | undefined} The stored stream that it answers. */ answers;
+  isResponse = false;
+  /** @type {Letter[]} Refused by a stored stream that had ended before them. */ returned = [];
   /** @type {Queue<Letter>} */ waiting = new Queue();
   /** Letters that are written, and neither accepted nor refused. */ unanswered = 0;
   /** Letters that are written, and have no outcome. */ unsettled = 0;
@@ -19,6 +21,11 @@ export class Lane {
     this.name = name;
     this.peer = peer;
     this.label = label;
+  }
+
+  /** It has the label of the stored stream that it answers, which may have ended. */
+  get isUntried() {
+    return this.label === this.answers && !this.isOpen;
   }
 
   get isForSends() {

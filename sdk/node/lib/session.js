@@ -68,13 +68,16 @@ export class Session {
     this.#unacked.clear();
   }
 
-  /** @param {string} stream @param {string} peer @param {Uint8Array | string} data */
-  reply(stream, peer, data, anew = false) {
+  /**
+   * @param {string} stream @param {string} peer @param {Uint8Array | string} data
+   * @param {{isResponse: boolean, anew: boolean}} how
+   */
+  reply(stream, peer, data, how) {
     const letter = new Letter(data, {});
     if (this.connection.hasEnded) {
       letter.fail(new Failed("disconnected", "not_delivered", "Its stream ended with the connection."));
     } else {
-      this.#outbox.reply(stream, peer, letter, this.isMailbox, anew);
+      this.#outbox.reply(stream, peer, letter, { isStored: this.isMailbox, ...how });
     }
     return letter.receipt;
   }

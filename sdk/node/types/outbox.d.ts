@@ -1,4 +1,8 @@
-export function newLabel(): `${string}-${string}-${string}-${string}-${string}`;
+/**
+ * White space and capitals do not make another address.
+ * @param {Letter} letter
+ */
+export function peerOf(letter: Letter): any;
 /** Takes each letter to its one outcome, in the order of its lane. While the router is away, new ones wait. */
 export class Outbox {
     /** @param {Letter} letter */
@@ -10,9 +14,14 @@ export class Outbox {
     ask(label: string, letter: Letter): void;
     /**
      * Once a stored stream has ended, or with `anew`, its answers take another.
-     * @param {string} stream @param {string} peer @param {Letter} letter @param {boolean} isStored @param {boolean} anew
+     * @param {string} stream @param {string} peer @param {Letter} letter
+     * @param {{isStored: boolean, isResponse: boolean, anew: boolean}} how
      */
-    reply(stream: string, peer: string, letter: Letter, isStored: boolean, anew: boolean): void;
+    reply(stream: string, peer: string, letter: Letter, { isStored, isResponse, anew }: {
+        isStored: boolean;
+        isResponse: boolean;
+        anew: boolean;
+    }): void;
     /** @param {string} label */
     close(label: string): void;
     /** @param {string} label */

@@ -4,6 +4,8 @@ export class Lane {
     /** @param {string} name @param {string} peer @param {string} label of its present stream */
     constructor(name: string, peer: string, label: string);
     /** @type {string | undefined} The stored stream that it answers. */ answers: string | undefined;
+    isResponse: boolean;
+    /** @type {Letter[]} Refused by a stored stream that had ended before them. */ returned: Letter[];
     /** @type {Queue<Letter>} */ waiting: Queue<Letter>;
     /** Letters that are written, and neither accepted nor refused. */ unanswered: number;
     /** Letters that are written, and have no outcome. */ unsettled: number;
@@ -14,6 +16,8 @@ export class Lane {
     name: string;
     peer: string;
     label: string;
+    /** It has the label of the stored stream that it answers, which may have ended. */
+    get isUntried(): boolean;
     get isForSends(): boolean;
     get isReady(): boolean;
 }
@@ -39,5 +43,5 @@ export class SendQueue {
     clear(): void;
     #private;
 }
-import { Queue } from "./queue.js";
 import type { Letter } from "./letter.js";
+import { Queue } from "./queue.js";

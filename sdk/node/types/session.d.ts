@@ -19,8 +19,14 @@ export class Session {
      */
     ackSoon(streamId: string, seq: number): void;
     writeAcks(): void;
-    /** @param {string} stream @param {string} peer @param {Uint8Array | string} data */
-    reply(stream: string, peer: string, data: Uint8Array | string, anew?: boolean): Promise<import("./letter.js").Receipt>;
+    /**
+     * @param {string} stream @param {string} peer @param {Uint8Array | string} data
+     * @param {{isResponse: boolean, anew: boolean}} how
+     */
+    reply(stream: string, peer: string, data: Uint8Array | string, how: {
+        isResponse: boolean;
+        anew: boolean;
+    }): Promise<import("./letter.js").Receipt>;
     #private;
 }
 import type { Connection } from "./connection.js";

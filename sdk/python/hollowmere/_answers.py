@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from hollowmere._errors import LOG, Failed
+from hollowmere._labels import began_here
 from hollowmere._letter import MAX_DATA, Receipt, to_bytes, too_large
 from hollowmere._message import Message
 from hollowmere._session import Session
@@ -69,7 +70,7 @@ class Answers:
 
     def give(self, message: Message, answer: Answer) -> None:
         content = None if answer is None else to_bytes(answer)
-        if content is not None and message.answers is not None:
+        if content is not None and began_here(message.answers):
             LOG.warning("A handler's result for an answer is not sent, or two bots could answer each other for ever")
             content = None
         if message._session.is_mailbox:
@@ -114,7 +115,9 @@ class Answers:
         for owed in backlog.owed:
             if owed.content is not None:
                 backlog.under_way += 1
-                receipt = backlog.session.reply(backlog.stream, backlog.asker, owed.content, backlog.failures > 0)
+                receipt = backlog.session.reply(
+                    backlog.stream, backlog.asker, owed.content, is_response=True, anew=backlog.failures > 0
+                )
                 receipt.add_done_callback(partial(self._on_outcome, backlog, owed))
         if not backlog.owed:
             self._forget(backlog)

@@ -7,9 +7,10 @@ from hollowmere._answers import Answers
 from hollowmere._connection import Connection, Line
 from hollowmere._errors import LOG, Failed, HollowmereError
 from hollowmere._inbox import CREDIT, Inbox
+from hollowmere._labels import question_label, question_of
 from hollowmere._letter import Letter, Receipt
 from hollowmere._message import Message
-from hollowmere._outbox import Outbox, new_label
+from hollowmere._outbox import Outbox, peer_of
 from hollowmere._responder import Handler, Responder
 from hollowmere._session import Session
 
@@ -63,6 +64,7 @@ class Destination:
         self._answers = Answers(self._inbox.news.set)
         self._responder = Responder(self._inbox, self._answers)
         self._questions: dict[str, asyncio.Future[Message]] = {}
+        self._repeats: dict[str, asyncio.Future[Message]] = {}  # The latest request of each question.
 
     def send(self, to: str, data: bytes | str, *, key: str | None = None) -> asyncio.Future[Receipt]:
         """Sends up to 1 MiB to an address or a drop. The result is its receipt, or raises `Failed`.
@@ -80,11 +82,12 @@ class Destination:
         if to.lstrip().lower().startswith("hollowmere:drop:") and not (self._is_mailbox or self._opening["publish"]):
             raise Failed("bad_request", "not_delivered", "No answer could come back. Open a mailbox with hosts.")
         loop = asyncio.get_running_loop()
-        label, question = new_label(), letter_to(to, data, key)
+        question = letter_to(to, data, key)
+        label = question_label(peer_of(question), key)
         answer: asyncio.Future[Message] = loop.create_future()
         late = HollowmereError("timeout", "No answer came in time. The question may have arrived.")
         timer = None if timeout is None else loop.call_later(timeout, fail, answer, late)
-        self._questions[label] = answer
+        self._questions[label] = self._repeats[question_of(label)] = answer
         self._outbox.ask(label, question)
         question.receipt.add_done_callback(lambda it: fail(answer, None if it.cancelled() else it.exception()))
         self._inbox.set_starved(answer, True)
@@ -98,6 +101,8 @@ class Destination:
             raise
         finally:
             del self._questions[label]
+            if self._repeats.get(question_of(label)) is answer:
+                del self._repeats[question_of(label)]
             self._inbox.set_starved(answer, False)
             if timer:
                 timer.cancel()
@@ -191,7 +196,8 @@ class Destination:
                 self._end(HollowmereError(event["error"], event["hint"]))
 
     def _on_message(self, message: Message) -> None:
-        answer = self._questions.get(message.answers or message.stream) if self._questions else None
+        label = message.answers or message.stream
+        answer = (self._questions.get(label) or self._repeats.get(question_of(label))) if self._questions else None
         if answer and not answer.done() and message._session.admits(message) and self._inbox.lend(message.stream_id):
             answer.set_result(message)
         else:

@@ -6,6 +6,7 @@ from sys import intern
 from typing import TYPE_CHECKING
 
 from hollowmere._connection import Line
+from hollowmere._labels import began_here
 from hollowmere._letter import BYTES_PER_MESSAGE, Receipt
 
 if TYPE_CHECKING:
@@ -49,4 +50,7 @@ class Message:
 
     def reply(self, data: bytes | str) -> asyncio.Future[Receipt]:
         """Answers on its stream, or through its sender's drop."""
-        return self._session.reply(self.stream, self.sender, data)
+        is_response = not began_here(self.answers)
+        # Under the router's label, what comes back would look like a conversation that the peer began.
+        anew = self._session.is_mailbox and not is_response and self.stream != self.answers
+        return self._session.reply(self.stream, self.sender, data, is_response, anew)

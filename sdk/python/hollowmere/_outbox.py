@@ -1,25 +1,21 @@
 import asyncio
-import secrets
 from binascii import b2a_base64
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from functools import partial
 
 from hollowmere._connection import DISCONNECTED, Connection, Line
 from hollowmere._errors import Failed
+from hollowmere._labels import new_label
 from hollowmere._letter import Letter
 from hollowmere._resends import Resends
 from hollowmere._send_queue import Lane, SendQueue
 
 RECONNECT_SECONDS = 60
-# Streams that only wait for more to answer, or for a late answer. A connection may have only so many.
+# Of our streams that only wait for a late answer, and of those that carry answers. A connection may have only so many.
 MAX_LINGERING = 1024
 # Refusals that leave a stream as it was.
 MISTAKES = {"bad_request", "bad_address", "too_large"}
 CUT_OFF: Line = {"event": "failed", "outcome": "unknown", "reason": "disconnected"}
-
-
-def new_label() -> str:
-    return secrets.token_hex(12)
 
 
 class Outbox:
@@ -32,7 +28,7 @@ class Outbox:
         self._resends = Resends()
         self._lanes: dict[tuple[str, str], Lane] = {}
         self._by_label: dict[str, Lane] = {}  # Those whose stream has not ended.
-        self._lingering: OrderedDict[Lane, None] = OrderedDict()
+        self._lingering: dict[str, OrderedDict[Lane, None]] = defaultdict(OrderedDict)  # By kind.
         self._accepted: dict[tuple[str, int], tuple[Lane, Letter]] = {}
         self._patience: asyncio.TimerHandle | None = None
 
@@ -44,14 +40,15 @@ class Outbox:
         """On a stream of its own, which `close` or `linger` must follow."""
         self._add(self._new_lane(("ask", label), peer_of(letter), label), letter)
 
-    def reply(self, stream: str, peer: str, letter: Letter, is_stored: bool, anew: bool) -> None:
+    def reply(self, stream: str, peer: str, letter: Letter, is_stored: bool, is_response: bool, anew: bool) -> None:
         """Once a stored stream has ended, or with `anew`, its answers take another."""
         lane = self._lanes.get(("reply", stream)) or self._by_label.get(stream)
         if lane is None:
-            lane = self._new_lane(("reply", stream), peer, new_label() if anew else stream)
+            lane = self._new_lane(("reply", stream), peer, new_label(is_response) if anew else stream)
             lane.answers = stream if is_stored else None
+            lane.is_response = is_response
         if lane.answers:
-            self._linger(lane)
+            lane.is_closing = False
         self._add(lane, letter)
 
     def close(self, label: str) -> None:
@@ -106,6 +103,8 @@ class Outbox:
             self._resends.on_receipt(lane.peer, letter, outcome["as"])
         elif lane.is_for_sends and outcome["outcome"] == "unknown":
             self._resends.on_unknown(lane.peer, letter)
+        elif lane.answers and outcome["event"] == "delivered" and ("until" in outcome or lane.label != lane.answers):
+            self._linger(lane)  # We opened its stream. One that the asker opened is the asker's to close.
         letter.settle(outcome)
 
     def _add(self, lane: Lane, letter: Letter) -> None:
@@ -117,15 +116,18 @@ class Outbox:
             self._patience = asyncio.get_running_loop().call_later(RECONNECT_SECONDS, self._give_up)
 
     def _linger(self, lane: Lane) -> None:
-        lane.is_closing = False
-        self._lingering[lane] = None
-        self._lingering.move_to_end(lane)
-        if len(self._lingering) > MAX_LINGERING:
-            oldest, _ = self._lingering.popitem(last=False)
+        lanes = self._lingering[lane.name[0]]
+        lanes[lane] = None
+        lanes.move_to_end(lane)
+        if len(lanes) > MAX_LINGERING:
+            oldest, _ = lanes.popitem(last=False)
             oldest.is_closing = True
             self._proceed(oldest)
 
     def _proceed(self, lane: Lane) -> None:
+        if lane.returned and not lane.unsettled:
+            lane.waiting.extendleft(reversed(lane.returned))
+            lane.returned.clear()
         while lane.waiting and lane.waiting[0].receipt.done():
             lane.waiting.popleft()
         if not lane.waiting:
@@ -133,7 +135,8 @@ class Outbox:
             return
         if lane.has_ended and not lane.unsettled:  # Any sooner, the next stream could overtake the last.
             if lane.answers or lane.is_for_sends:
-                lane.label = new_label()
+                lane.label = new_label(lane.is_response)
+                self._lingering[lane.name[0]].pop(lane, None)
             lane.has_ended = lane.is_open = False
             self._by_label[lane.label] = lane
             self._lead_with_resends(lane)
@@ -141,12 +144,10 @@ class Outbox:
 
     def _forget_if_done(self, lane: Lane) -> None:
         has_stream = lane.is_open and not lane.has_ended
-        # The lane of a stored stream outlasts its own, to know that the next answer needs a new label.
-        is_needed = (has_stream or lane.answers) and not lane.is_closing
-        if lane.unsettled or is_needed or self._lanes.get(lane.name) is not lane:
+        if lane.unsettled or (has_stream and not lane.is_closing) or self._lanes.get(lane.name) is not lane:
             return
         del self._lanes[lane.name]
-        self._lingering.pop(lane, None)
+        self._lingering[lane.name[0]].pop(lane, None)
         if not lane.has_ended:
             self._by_label.pop(lane.label, None)
         if has_stream and self._connection:
@@ -163,8 +164,6 @@ class Outbox:
         if lane.answers and lane.answers != lane.label:
             request["answers"] = lane.answers
         request["data"] = b2a_base64(letter.content, newline=False).decode()
-        if "key" not in letter.fields:  # Or it may have to go again.
-            letter.content = b""
         lane.unsettled += 1
         self._queue.on_written(lane, letter)
         self._connection.write(request, partial(self._on_reply, lane, letter))
@@ -173,10 +172,16 @@ class Outbox:
         self._queue.on_answered(lane, letter)
         if reply["ok"]:
             lane.is_open = True
+            if "key" not in letter.fields:  # Or it may have to go again.
+                letter.content = b""
             self._accepted[lane.label, reply["seq"]] = (lane, letter)
             return
         lane.unsettled -= 1
-        if reply is DISCONNECTED:
+        if reply["error"] == "stream_closed" and lane.is_untried and (lane.returned or not lane.has_ended):
+            lane.returned.append(letter)
+            lane.has_ended = True
+            self._by_label.pop(lane.label, None)
+        elif reply is DISCONNECTED:
             self._settle(lane, letter, CUT_OFF)
         else:
             letter.fail(Failed(reply["error"], "not_delivered", reply["hint"]))

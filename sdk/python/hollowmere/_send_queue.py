@@ -15,6 +15,8 @@ class Lane:
     peer: str
     label: str  # Of its present stream.
     answers: str | None = None  # The stored stream that it answers.
+    is_response: bool = False
+    returned: list[Letter] = field(default_factory=list)  # Refused by a stored stream that had ended before them.
     waiting: deque[Letter] = field(default_factory=deque)
     unanswered: int = 0  # Letters that are written, and neither accepted nor refused.
     unsettled: int = 0  # Letters that are written, and have no outcome.
@@ -22,6 +24,11 @@ class Lane:
     has_ended: bool = False  # Its stream takes no more.
     is_closing: bool = False
     is_queued: bool = False
+
+    @property
+    def is_untried(self) -> bool:
+        """It has the label of the stored stream that it answers, which may have ended."""
+        return self.label == self.answers and not self.is_open
 
     @property
     def is_for_sends(self) -> bool:

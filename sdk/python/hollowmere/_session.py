@@ -58,12 +58,14 @@ class Session:
         for stream_id, seq in unacked.items():
             self.connection.write({"op": "ack", "stream": stream_id, "seq": seq}, partial(self._on_ack, stream_id, seq))
 
-    def reply(self, stream: str, peer: str, data: bytes | str, anew: bool = False) -> asyncio.Future[Receipt]:
+    def reply(
+        self, stream: str, peer: str, data: bytes | str, is_response: bool, anew: bool
+    ) -> asyncio.Future[Receipt]:
         letter = Letter(data, {})
         if self.connection.ended.is_set():
             letter.fail(Failed("disconnected", "not_delivered", "Its stream ended with the connection."))
         else:
-            self._outbox.reply(stream, peer, letter, self.is_mailbox, anew)
+            self._outbox.reply(stream, peer, letter, self.is_mailbox, is_response, anew)
         return letter.receipt
 
     def _on_ack(self, stream_id: str, seq: int, reply: Line) -> None:

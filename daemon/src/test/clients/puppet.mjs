@@ -15,6 +15,8 @@ let release = () => {};
 const released = new Promise((resolve) => (release = () => resolve(undefined)));
 /** @type {((value: unknown) => void)[]} */
 const held = [];
+/** @type {Message} */
+let lastAnswer;
 
 /** @param {string} text @param {Promise<Receipt>} receipt */
 function report(text, receipt) {
@@ -61,11 +63,12 @@ async function pause({ text }) {
 const commands = {
   send: (to, text, size = "0") => report(text, me.send(to, text.padEnd(Number(size)))),
   keyed: (to, text) => report(text, me.send(to, text, { key: text })),
-  request: (to, text, seconds) =>
-    me.request(to, text, { timeout: Number(seconds) * 1000 }).then(
-      (answer) => console.log(`got ${title(answer)}\n${text} answered`),
+  request: (to, text, seconds, key) =>
+    me.request(to, text, { key, timeout: Number(seconds) * 1000 }).then(
+      (answer) => console.log(`got ${title((lastAnswer = answer))}\n${text} answered`),
       ({ code }) => console.log(text, "failed", code),
     ),
+  follow: (text) => report(text, lastAnswer.reply(text)),
   pester(to) {
     me.request(to, "question", { timeout: 0 }).catch(() => {});
     setImmediate(commands.pester, to);

@@ -37,14 +37,19 @@ class Puppet:
     async def keyed(self, to: str, text: str) -> None:
         await self.report(text, self.me.send(to, text, key=text))
 
-    async def request(self, to: str, text: str, seconds: str) -> None:
+    async def request(self, to: str, text: str, seconds: str, key: str | None = None) -> None:
         try:
-            print("got", title(await self.me.request(to, text, timeout=float(seconds))))
+            self.answer = await self.me.request(to, text, key=key, timeout=float(seconds))
+            print("got", title(self.answer))
             print(text, "answered")
         except hollowmere.HollowmereError as error:
             print(text, "failed", error.code)
         except asyncio.CancelledError:
             print(text, "cancelled")
+
+    async def follow(self, text: str) -> None:
+        """Replies to the last answer."""
+        await self.report(text, self.answer.reply(text))
 
     async def pester(self, to: str) -> None:
         while True:

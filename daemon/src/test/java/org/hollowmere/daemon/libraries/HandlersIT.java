@@ -173,6 +173,23 @@ class HandlersIT extends ScriptedCases {
     }
 
     @ForHandlers
+    void onlyTheStreamsThatItOpenedForAnswersAreClosedWhenThereAreMany(Library library) throws Exception {
+        start(library, "file");
+        puppet.tell("serve");
+        for (int i = 0; i < 1100; i++) {
+            router.show("them", "in-" + i, 0, "hello");
+            router.deliver(router.next("send"));
+        }
+        for (int i = 0; i <= 1024; i++) {
+            router.show("them", "in-drop-" + i, 0, "hello");
+            Fields answer = router.next("send");
+            router.deliver(answer, router.accept(answer), "until", 1);
+        }
+
+        assertThat(router.drain(puppet)).map(close -> close.text("stream")).containsExactly("in-drop-0");
+    }
+
+    @ForHandlers
     void anAckThatTheMailboxHadNoRoomForIsRepeated(Library library) throws Exception {
         start(library, "file");
         puppet.tell("hurry; serve");

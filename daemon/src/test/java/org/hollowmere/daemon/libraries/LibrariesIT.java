@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The same cases for each client of the application socket, on real routers. Java's has no handlers, and does not connect again. */
 class LibrariesIT {
@@ -194,6 +195,42 @@ class LibrariesIT {
                 assertThat(message.data()).asString().isEqualTo(text);
                 assertThat(message.from()).isEqualTo(from);
             }
+        }
+    }
+
+    @ForHandlers
+    void aBotAnswersAFollowUpThroughItsDropButTheBotThatAskedDoesNotAnswerBack(Library library) throws Exception {
+        String token = Files.readString(NETWORK.mailHosts().token()).strip();
+        String drop = leaveMailbox(library, "followed", token);
+        try (Peer _ = library.startPuppet(NETWORK.data(BOTS), "followed-" + library, token)
+                        .tell("serve");
+                Peer asker = library.startPuppet(NETWORK.data(ASKERS), "following-" + library, token)
+                        .tell("serve")) {
+            asker.line();
+            assertThat(asker.tell("request " + drop + " hello 150").lines(2)).contains("hello answered");
+
+            assertThat(asker.tell("follow more").lines(2))
+                    .map(line -> line.replace(" again", ""))
+                    .containsExactlyInAnyOrder("more stored", "handling MORE");
+            asker.awaitComplaint("is not sent");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/keyed-request-is-never-answered.md")
+    void aThrowawaysKeyedRequestIsAnsweredWhenItIsRepeatedAfterARestart() throws Exception {
+        try (Peer bot = Library.PYTHON
+                        .startPuppet(NETWORK.data(BOTS), "asked-twice", "file")
+                        .tell("hurry; serve");
+                Peer asker = Library.PYTHON.startPuppet(NETWORK.data(ASKERS), "-", "live")) {
+            String request = "request " + bot.line() + " wait 45 key";
+            asker.tell(request).line();
+            assertThat(bot.line()).isEqualTo("handling wait");
+            NETWORK.restart(ASKERS);
+            asker.line();
+            bot.tell("release");
+
+            assertThat(asker.tell(request).line()).isEqualTo("got WAIT");
         }
     }
 

@@ -121,8 +121,8 @@ final class ScriptedRouter implements AutoCloseable {
         return seq;
     }
 
-    void deliver(Fields send, long seq) throws IOException {
-        write(Json.object("event", "delivered", "stream", send.text("stream"), "seq", seq, "as", "held"));
+    void deliver(Fields send, long seq, Object... more) throws IOException {
+        write(Json.object("event", "delivered", "stream", send.text("stream"), "seq", seq, "as", "held"), more);
     }
 
     void deliver(Fields send) throws IOException {

@@ -39,6 +39,36 @@ class SendsAndRequestsIT extends ScriptedCases {
     }
 
     @ForHandlers
+    void aRepeatedKeyedRequestGetsTheAnswerToTheFirst(Library library) throws Exception {
+        start(library, "file");
+        puppet.tell("request them question 0.5 key");
+        Fields first = router.next("send");
+        router.deliver(first);
+        assertThat(puppet.line()).isEqualTo("question failed timeout");
+        puppet.tell("request them question 60 key");
+        router.deliver(router.next("send"));
+
+        router.show("them", "in-1", 0, "answer", "answers", first.text("stream"));
+        assertThat(puppet.line()).isEqualTo("got answer");
+    }
+
+    @ForHandlers
+    void repliesToAStoredStreamThatHasEndedTakeAnotherInOrder(Library library) throws Exception {
+        start(library, "file");
+        puppet.tell("request them question 60");
+        Fields question = router.next("send");
+        router.deliver(question);
+        router.show("them", question.text("stream"), 0, "answer");
+        router.next("close");
+
+        puppet.tell("follow one; follow two");
+        for (int i = 0; i < 2; i++) router.refuse(router.next("send"), "stream_closed");
+        List<Fields> again = router.drain(puppet);
+        assertThat(again).map(ScriptedRouter::textOf).containsExactly("one", "two");
+        assertThat(again).map(send -> send.text("answers")).containsOnly(question.text("stream"));
+    }
+
+    @ForHandlers
     void onlySoManyStreamsWaitForLateAnswers(Library library) throws Exception {
         start(library, "live");
         puppet.tell("request them question 0.5;".repeat(1100) + "address");
