@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages to one peer. They take one stream after another, and never two at once, so that they arrive in order. */
 final class Lane {
-    private record Letter(int id, byte[] data, long giveUpAt) {}
+    private record Letter(int id, byte[] data) {}
 
     private final Reactor loop;
     private final Destination from;
     private final Address peer;
     private final Runnable onIdle;
     private final Timer timer;
-    /** Bounded by the time that each may wait. */
+    /** The application bounds it by awaiting its sends. */
     private final Queue<Letter> unsent = new ArrayDeque<>();
     /** Bounded by the stream's window. */
     private final Queue<Integer> unsettled = new ArrayDeque<>();
@@ -34,6 +34,8 @@ final class Lane {
     private @Nullable Stream stream;
     /** The stream takes no more, and what is unsent waits for the next. */
     private boolean hasEnded;
+    /** When the first of the unsent letters has waited too long in that place. */
+    private long giveUpAt;
 
     Lane(Reactor loop, Destination from, Address peer, Runnable onIdle) {
         this.loop = loop;
@@ -52,13 +54,14 @@ final class Lane {
     }
 
     void add(int id, byte[] data) {
-        unsent.add(new Letter(id, data, loop.now() + OutcomeDeadline.REFUSE_AFTER_MILLIS));
+        if (unsent.isEmpty()) giveUpAt = loop.now() + OutcomeDeadline.REFUSE_AFTER_MILLIS;
+        unsent.add(new Letter(id, data));
         proceed();
     }
 
     void proceed() {
         try {
-            if (!unsent.isEmpty() && loop.now() >= unsent.element().giveUpAt) giveUp(Reason.NO_CAPACITY);
+            if (!unsent.isEmpty() && loop.now() >= giveUpAt) giveUp(Reason.NO_CAPACITY);
             if (stream == null && !unsent.isEmpty()) stream = from.connect(peer);
             while (stream != null
                     && !hasEnded
@@ -66,12 +69,13 @@ final class Lane {
                     && stream.hasRoomFor(unsent.element().data.length)) {
                 stream.send(new Message(unsent.element().data));
                 unsettled.add(unsent.remove().id);
+                giveUpAt = loop.now() + OutcomeDeadline.REFUSE_AFTER_MILLIS;
             }
         } catch (Refused e) {
             giveUp(e.reason());
         }
         if (unsent.isEmpty()) timer.cancel();
-        else timer.at(unsent.element().giveUpAt);
+        else timer.at(giveUpAt);
         if (unsent.isEmpty() && stream == null) onIdle.run();
     }
 
