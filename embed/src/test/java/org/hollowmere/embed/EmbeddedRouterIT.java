@@ -38,7 +38,7 @@ class EmbeddedRouterIT {
 
         try (Client reader = NETWORK.connect(9);
                 Run hello = runInProject("Hello.java", bootstrap(), reader.open("reader"))) {
-            var greeting = (Event.Message) reader.next();
+            Event.Message greeting = nextMessage(reader);
             assertThat(greeting.data()).asString().isEqualTo("Hello");
             reader.answer(greeting.stream(), greeting.data()).join();
             Thread.sleep(2_000); // So that the answer comes before the receipt, as a bot's may.
@@ -185,8 +185,15 @@ class EmbeddedRouterIT {
         return NETWORK.testnet().directory().resolve("bootstrap");
     }
 
+    /** A {@link Event.Published} may come first. */
+    private static Event.Message nextMessage(Client reader) throws IOException {
+        while (true) {
+            if (reader.next() instanceof Event.Message message) return message;
+        }
+    }
+
     private static String acknowledgeNext(Client reader) throws IOException {
-        var message = (Event.Message) reader.next();
+        Event.Message message = nextMessage(reader);
         reader.ack(message.stream(), message.seq()).join();
         return new String(message.data(), UTF_8);
     }

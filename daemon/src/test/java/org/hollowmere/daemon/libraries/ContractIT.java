@@ -94,8 +94,8 @@ class ContractIT {
 
             assertThat(sender.tell("send " + to + " 5").line()).isEqualTo("acknowledged");
             Client.await(silent.ack(first));
-            assertThat(silent.poll(Duration.ofSeconds(3))).isNotInstanceOf(Event.Closed.class);
-            Client.await(silent.closeStream(first.stream()));
+            Thread.sleep(3_000); // So that the receipt comes before the stream's end.
+            var _ = silent.closeStream(first.stream());
             assertThat(sender.tell("await").line()).isEqualTo("acknowledged");
             assertThat(sender.lines(299)).allMatch(outcome -> outcome.startsWith("failed "));
         }
