@@ -3,6 +3,7 @@ package org.hollowmere.core.networkfile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.wire.Base32;
 import org.hollowmere.core.wire.Bytes;
@@ -95,8 +96,10 @@ public final class Draft {
                 : roots.getLast().former().lacking(roots.getLast().signatures());
     }
 
-    public boolean changesKeepers() {
-        return roots.size() > 1 && !roots.getLast().isComplete();
+    /** Those whom it replaces, until it is complete. */
+    public Optional<Keepers> formerKeepers() {
+        boolean changesKeepers = roots.size() > 1 && !roots.getLast().isComplete();
+        return changesKeepers ? Optional.of(roots.getLast().former()) : Optional.empty();
     }
 
     public boolean isSignedBy(KeeperKey key) {

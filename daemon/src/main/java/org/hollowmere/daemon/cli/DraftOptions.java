@@ -69,7 +69,7 @@ final class DraftOptions {
             names = "--threshold",
             paramLabel = "N",
             converter = Converters.Positive.class,
-            description = "How many keepers must sign (default: most of them).")
+            description = "How many keepers must sign (default: most of them, and no fewer than before).")
     private @Nullable Integer threshold;
 
     @Option(names = "--cards", paramLabel = "FILE", description = "Relays' contact cards, one to a line.")
@@ -146,7 +146,14 @@ final class DraftOptions {
         }
         var keys = new ArrayList<KeeperKey>();
         for (String keeper : keepers) keys.add(publicKey(keeper, crypto));
-        return Keepers.of(keys, requireNonNullElse(threshold, keys.size() / 2 + 1), crypto);
+        if (threshold != null) return Keepers.of(keys, threshold, crypto);
+        int former = earlier == null ? 0 : earlier.threshold();
+        if (former > keys.size()) {
+            throw new Problem(
+                    former + " keepers had to sign until now, and there would be only " + keys.size() + ".",
+                    "Give --keeper for each who stays, or lower that number with --threshold.");
+        }
+        return Keepers.of(keys, Math.max(former, keys.size() / 2 + 1), crypto);
     }
 
     private static KeeperKey publicKey(String keyOrFile, Crypto crypto) throws Problem {

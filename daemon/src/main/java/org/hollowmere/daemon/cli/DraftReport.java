@@ -10,6 +10,7 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.networkfile.Draft;
 import org.hollowmere.core.networkfile.KeeperKey;
+import org.hollowmere.core.networkfile.Keepers;
 import org.hollowmere.core.networkfile.Listing;
 import org.hollowmere.core.tunnel.relay.Relay;
 
@@ -52,7 +53,7 @@ record DraftReport(Draft draft) {
                 lines,
                 "Threshold",
                 List.of(draft.keepers().threshold() + " of these keepers"
-                        + (draft.changesKeepers() ? ". THIS CHANGES THE KEEPERS" : "")));
+                        + draft.formerKeepers().map(DraftReport::change).orElse("")));
         add(
                 lines,
                 "Keeper",
@@ -87,6 +88,11 @@ record DraftReport(Draft draft) {
 
     boolean hasExpired() {
         return draft.listing().expiresAt() <= System.currentTimeMillis();
+    }
+
+    private static String change(Keepers former) {
+        return ". THIS CHANGES THE KEEPERS, from " + former.threshold() + " of "
+                + former.keys().size();
     }
 
     private String expiry() {

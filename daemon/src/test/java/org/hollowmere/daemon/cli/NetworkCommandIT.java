@@ -55,6 +55,21 @@ class NetworkCommandIT {
     }
 
     @Test
+    void newKeepersNeverLowerTheThresholdUnasked() throws Exception {
+        assertThat(shell("""
+                for key in a b c d; do hollowmere network init $key --plain; done
+                hollowmere network draft first --cards bootstrap --keeper a.pub --keeper b.pub --keeper c.pub --threshold 3
+                for key in a b c; do hollowmere network sign first --key $key >/dev/null 2>&1; done
+                hollowmere network draft second --after first --keeper a.pub --keeper b.pub --keeper d.pub
+                fails hollowmere network draft third --after first --keeper a.pub --keeper b.pub
+                hollowmere network draft third --after first --keeper a.pub --keeper b.pub --threshold 2"""))
+                .containsSubsequence(
+                        "3 of these keepers. THIS CHANGES THE KEEPERS, from 3 of 3",
+                        "3 keepers had to sign until now",
+                        "2 of these keepers. THIS CHANGES THE KEEPERS, from 3 of 3");
+    }
+
+    @Test
     void onlyAListedDownloadPassesAndAProxyIsNeverPublished() throws Exception {
         assertThat(shell("""
                 echo genuine > a.deb; echo forged > b.deb
