@@ -222,6 +222,19 @@ class SleepTest {
         assertThat(app.closeReasons).hasSize(SleepingDestination.MAX_WAITING);
     }
 
+    @Test
+    void aClockThatWasTakenBeforeALongAbsenceGoesOnAfterIt() {
+        fallAsleep();
+        NetworkTime kept = device.router().clock();
+        network.suspend(2 * SleepingRouter.STALE_AFTER_MILLIS);
+
+        sleep().wake();
+        network.run(10_000);
+
+        assertThat(kept.isSynchronised()).isTrue();
+        assertThat(kept.now()).isEqualTo(device.router().networkTime());
+    }
+
     private void assertThatItSendsAfterLosingItsGuards(long awayMillis) throws Refused {
         fallAsleep();
         Object table = device.netDb().floodfills();
