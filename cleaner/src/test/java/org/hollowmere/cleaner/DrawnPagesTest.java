@@ -371,7 +371,7 @@ class DrawnPagesTest {
                 .strip());
     }
 
-    private static String withPicture(String filter, String picture) {
+    static String withPicture(String filter, String picture) {
         String object = """
                 6 0 obj <</Subtype/Image/Width 64/Height 64/BitsPerComponent 8/ColorSpace/DeviceRGB/Filter/%s/Length %d>>
                 stream

@@ -42,6 +42,7 @@ final class Pdfs {
 
     static Copy clean(byte[] file, Cleaning cleaning) throws IOException {
         cleaning.note("file_pdf");
+        Jpeg2000.replaceRegisteredReader();
         try (var complaints = new PdfComplaints();
                 PDDocument document = open(file)) {
             int count = document.getNumberOfPages();

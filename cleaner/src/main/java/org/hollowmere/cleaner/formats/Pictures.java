@@ -2,7 +2,6 @@ package org.hollowmere.cleaner.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.github.jaiimageio.jpeg2000.impl.J2KImageReaderSpi;
 import com.twelvemonkeys.imageio.metadata.Entry;
 import com.twelvemonkeys.imageio.metadata.tiff.TIFF;
 import com.twelvemonkeys.imageio.plugins.tiff.TIFFImageMetadata;
@@ -245,7 +244,7 @@ final class Pictures {
     static ImageReader readerOf(byte[] file, String ending) throws IOException {
         if (ending.equals("jp2") && Jpeg2000.claimsTooMuch(file)) throw new HeldBack(Verdict.NOT_CLEANED);
         ImageReader reader = ending.equals("jp2")
-                ? new J2KImageReaderSpi().createReaderInstance()
+                ? Jpeg2000.reader()
                 : plugin(
                         ImageIO.getImageReadersBySuffix(ending),
                         ending.equals("png") ? "com.sun." : "com.twelvemonkeys.");
