@@ -64,7 +64,9 @@ final class Bridge {
             NoiseChannel.Answer answer = NoiseChannel.answer(parts.crypto, parts.random, secret, handshake);
             Hello hello = Hello.read(answer.payload());
             long origin = client == null ? hello.standInForAddress() : asker;
-            if (sessions.named(hello.sessionName()) == null && !hasRoomFor(origin)) return Optional.of(Bridge::sayFull);
+            boolean hasPlace = sessions.named(hello.sessionName()) != null
+                    || earlierRunOf(hello).filter(Session::isConnected).isPresent();
+            if (!hasPlace && !hasRoomFor(origin)) return Optional.of(Bridge::sayFull);
             return Optional.of(connection -> new Visit(connection, answer, hello, origin));
         } catch (Malformed _) {
             return refused(Counter.REFUSED_STRANGERS);
@@ -100,19 +102,20 @@ final class Bridge {
     private Session sessionOf(Hello hello, long origin) throws IOException {
         Session known = sessions.named(hello.sessionName());
         if (known != null && known.isConnected()) return known;
+        Optional<Session> earlier = known != null ? Optional.of(known) : earlierRunOf(hello);
+        earlier.ifPresent(Session::disconnect); // Before room is counted, since it may hold the last place.
         if (!hasRoomFor(origin)) throw new IOException("the bridge is full");
-        Session session = known != null ? known : claimedBy(hello);
+        Session session = earlier.isPresent() ? earlier.get() : open(hello);
         session.chargeTo(origin);
         sessions.put(hello.sessionName(), session);
         return session;
     }
 
     /** A server that has restarted finds its relays still sending to its port. */
-    private Session claimedBy(Hello hello) throws IOException {
-        for (Session earlier : sessions.claiming(hello.claimName())) {
-            if (earlier.yieldsToNewRun()) return earlier;
-        }
-        return open(hello);
+    private Optional<Session> earlierRunOf(Hello hello) {
+        return sessions.claiming(hello.claimName()).stream()
+                .filter(Session::yieldsToNewRun)
+                .findFirst();
     }
 
     private Session open(Hello hello) throws IOException {

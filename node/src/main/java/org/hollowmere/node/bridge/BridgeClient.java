@@ -42,7 +42,8 @@ final class BridgeClient implements Lane.Listener {
     /** Long enough for a proxy that is Tor. */
     private static final int DIAL_MILLIS = 20_000;
 
-    private static final int MAX_DIALS = 6;
+    /** So many may be under way, or one for each route. After each such round, the gap between dials grows. */
+    private static final int DIALS_IN_A_ROUND = 6;
 
     /** The pause after every route has been tried doubles from the one to the other. */
     private static final int MIN_PAUSE_MILLIS = 100;
@@ -238,12 +239,13 @@ final class BridgeClient implements Lane.Listener {
      * failed, since it would win the race against any that is further away.
      */
     private void search() {
-        if (dials.size() >= MAX_DIALS) dials.getFirst().fail("it did not answer");
+        int round = Math.max(DIALS_IN_A_ROUND, routes.size());
+        if (dials.size() >= round) dials.getFirst().fail("it did not answer");
         while (failures < routes.size() - left.size() && left.contains((current + tried) % routes.size())) tried++;
         dial((current + tried++) % routes.size());
         long expected = Math.max(5 * lanes.roundTripMillis(), 2 * lastDialMillis);
         long gap = Math.max(connections == 0 || !left.isEmpty() ? NEXT_ROUTE_MILLIS : MIN_NEXT_ROUTE_MILLIS, expected);
-        nextDialAt = timers.now() + Math.min(gap * (1 + tried / MAX_DIALS), MAX_PAUSE_MILLIS);
+        nextDialAt = timers.now() + Math.min(gap * (1 + tried / round), MAX_PAUSE_MILLIS);
     }
 
     /** For another bridge, if there is one. */

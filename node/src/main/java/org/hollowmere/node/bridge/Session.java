@@ -95,9 +95,11 @@ final class Session implements Lane.Listener {
      * were copied from one image can have one claim. If it may, the old run's connections are closed.
      */
     boolean yieldsToNewRun() {
-        if (lanes.all().stream().anyMatch(lane -> lane.silentMillis() < ALIVE_MILLIS)) return false;
+        return lanes.all().stream().noneMatch(lane -> lane.silentMillis() < ALIVE_MILLIS);
+    }
+
+    void disconnect() {
         lanes.all().forEach(this::remove);
-        return true;
     }
 
     void add(Lane lane) {

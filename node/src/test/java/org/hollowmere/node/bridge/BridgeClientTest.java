@@ -37,6 +37,21 @@ class BridgeClientTest {
         assertThat(second.wires).isEmpty();
     }
 
+    /** That leaves a restarted server 20 s of its 45. */
+    @Test
+    void theLastOfSixteenBridgesIsReachedWithin25SecondsIfTheOthersAreBlocked() throws Malformed {
+        var sites = new Site[16];
+        for (int i = 0; i < sites.length; i++) {
+            sites[i] = network.new Site();
+            sites[i].frozen = i < sites.length - 1;
+        }
+        User censored = network.new User(sites);
+
+        network.run(25_000);
+
+        assertThat(censored.client.isConnected()).isTrue();
+    }
+
     @Test
     void aSleepingDeviceHasNoConnectionAndComesBackAsAStranger() throws Malformed {
         user.reach(relay);

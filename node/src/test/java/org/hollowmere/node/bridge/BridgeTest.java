@@ -236,6 +236,20 @@ class BridgeTest {
     }
 
     @Test
+    void aServerWhoseMachineWasResetTakesItsOwnPlaceOnAFullBridge() throws Malformed {
+        site.start(new BridgeLimits(1_000, 1));
+        byte[] secret = Bytes.random(network.random, 32);
+        User before = connected(network.newEndpoint(), secret);
+        before.reach(relay);
+        site.wires.forEach(wire -> wire.stalledUntil = network.timers.now() + 600_000);
+        before.client.close();
+        network.run(3_500);
+
+        assertThat(connected().client.isConnected()).as("a stranger").isFalse();
+        assertThat(connected(network.newEndpoint(), secret).reach(relay)).isLessThan(200);
+    }
+
+    @Test
     void twoLiveServersWithOneClaimEachHaveAPort() throws Malformed {
         byte[] secret = Bytes.random(network.random, 32);
         User original = connected(network.newEndpoint(), secret);

@@ -121,10 +121,11 @@ final class VirtualBridges {
         }
 
         void start() {
-            bridge = new Bridge(
-                    new Bridge.Parts(timers, crypto, random, Internet.PUBLIC, this::open),
-                    secret,
-                    BridgeLimits.of(limitKbit));
+            start(BridgeLimits.of(limitKbit));
+        }
+
+        void start(BridgeLimits limits) {
+            bridge = new Bridge(new Bridge.Parts(timers, crypto, random, Internet.PUBLIC, this::open), secret, limits);
         }
 
         void kill() {
