@@ -26,8 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A router's contact cards and network file. It keeps the newest file on the disk and, if its operator allows, asks a mirror when
- * no router answers. An expired file only causes a warning, since a service must start again whatever the date.
+ * A router's contact cards and network file. It keeps the newest file on the disk. When no router answers, it turns to that
+ * file's cards and then, if its operator allows, to a mirror. An expired file only causes a warning, since a service must start
+ * again whatever the date.
  */
 final class NetworkUpkeep implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger("router");
@@ -40,6 +41,7 @@ final class NetworkUpkeep implements AutoCloseable {
     private final Settings settings;
     private final KnownNetwork known;
     private @Nullable NetworkFile unsaved;
+    private List<RouterInfo> introduced = List.of();
     private boolean wasStranded;
     private long pauseMillis = LOOK_MILLIS;
     private volatile boolean closed;
@@ -77,7 +79,8 @@ final class NetworkUpkeep implements AutoCloseable {
     void start(RouterLoop loop, DataDirectory directory) {
         known.keepIn(file -> save(file, directory, loop));
         known.handTo(loop.router());
-        if (settings.network().allowsMirror()) loop.after(pauseMillis, () -> look(loop));
+        introduced = known.cards();
+        if (known.file().isPresent()) loop.after(pauseMillis, () -> look(loop));
     }
 
     @Override
@@ -104,14 +107,28 @@ final class NetworkUpkeep implements AutoCloseable {
 
     private void look(RouterLoop loop) {
         RouterStatus status = loop.router().status();
-        boolean stranded = status.awaited() == Awaited.PEERS
-                || status.awaited() == Awaited.SECOND_OPINION
-                || ErrorHints.isCutOff(status);
-        boolean asks = stranded && wasStranded && known.hasMirrors();
+        // Between calls the status is that of the last one, and the device must show itself to nobody.
+        boolean stranded = !loop.router().sleep().isAsleep()
+                && (status.awaited() == Awaited.PEERS
+                        || status.awaited() == Awaited.SECOND_OPINION
+                        || ErrorHints.isCutOff(status));
+        boolean asks = stranded
+                && wasStranded
+                && !introduceNewCards(loop)
+                && settings.network().allowsMirror()
+                && known.hasMirrors();
         wasStranded = stranded;
         pauseMillis = asks ? Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS) : LOOK_MILLIS;
         if (asks) Thread.startVirtualThread(() -> askMirror(loop));
         loop.after(pauseMillis, () -> look(loop));
+    }
+
+    /** False if the router has had the newest file's. */
+    private boolean introduceNewCards(RouterLoop loop) {
+        if (known.cards().equals(introduced)) return false;
+        introduced = known.cards();
+        loop.router().introduce(introduced);
+        return true;
     }
 
     private void askMirror(RouterLoop loop) {
@@ -119,7 +136,7 @@ final class NetworkUpkeep implements AutoCloseable {
             known.refreshFromMirror();
             loop.execute(() -> {
                 known.handTo(loop.router());
-                loop.router().introduce(known.cards());
+                introduceNewCards(loop);
             });
         } catch (Problem e) {
             LOG.warn(e.what());
