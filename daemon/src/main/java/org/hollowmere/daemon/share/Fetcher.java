@@ -99,7 +99,8 @@ public final class Fetcher implements Closeable {
             try (Channel channel = dialler.dial()) {
                 if (converse(channel)) break;
             } catch (Broken _) {
-                if (!keepsTrying(patience)) break;
+                // The claim stays, since without it nobody could end a share that is still waiting.
+                if (!keepsTrying(patience)) return saved;
                 Thread.sleep(patience.pause());
             } catch (Malformed e) {
                 throw new Problem(
@@ -209,7 +210,9 @@ public final class Fetcher implements Closeable {
                     "The sender does not answer. Their `hollowmere share` is not running, or the link has been used.",
                     "When it is running, run this again with the same --to, and it goes on where it stopped.");
         }
-        progress.onNote("The sender may not have heard that the files have arrived.");
+        progress.onNote(
+                "The sender may not have heard that the files have arrived. If their share is still waiting, run this again."
+                        + " Otherwise delete " + folder.resolve("") + ".");
         return false;
     }
 

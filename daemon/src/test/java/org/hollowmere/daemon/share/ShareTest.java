@@ -78,6 +78,7 @@ class ShareTest {
         var script = new ArrayList<ShareMessage>(
                 List.of(files(names.stream().map(name -> entry(name, "x")).toArray(Manifest.Entry[]::new))));
         names.forEach(_ -> script.add(data("x")));
+        script.add(Signal.DONE);
         fetch(script.toArray(ShareMessage[]::new));
 
         assertThat(filesBelow(root.resolve("to")))
@@ -135,6 +136,18 @@ class ShareTest {
                 .hasSize(1);
         assertThat(filesBelow(root.resolve("to"))).containsExactly(root.resolve("to/a"), root.resolve("to/b"));
         assertThat(root.resolve("to/b")).hasContent("defg");
+    }
+
+    @Test
+    void aReceiverThatWasNotHeardCanStillEndTheShare() throws Exception {
+        ShareMessage listed = files(entry("a", "abc"));
+        assertThat(fetch(listed, data("abc"))).containsExactly(root.resolve("to/a"));
+        byte[] hello = sent.getFirst().toBytes();
+        sent.clear();
+
+        fetch(listed, Signal.DONE);
+        assertThat(sent).extracting(ShareMessage::toBytes).containsExactly(hello, Signal.DONE.toBytes());
+        assertThat(filesBelow(root.resolve("to"))).containsExactly(root.resolve("to/a"));
     }
 
     @Test
@@ -259,6 +272,7 @@ class ShareTest {
         var script = new ArrayList<ShareMessage>(ShareMessage.Files.inPieces(manifest));
 
         assertThat(script).allMatch(piece -> piece.toBytes().length <= 16 << 10);
+        script.add(Signal.DONE);
         fetch(script.toArray(ShareMessage[]::new));
         assertThat(filesBelow(root.resolve("to"))).hasSize(Manifest.MAX_FILES);
     }
