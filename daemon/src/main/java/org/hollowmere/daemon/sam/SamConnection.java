@@ -22,6 +22,8 @@ final class SamConnection implements LocalSocket.Handler {
     /** A client that writes without a pause must not keep the router's thread. */
     static final int COMMANDS_PER_TURN = 64;
 
+    private static final int READ_STEP = 1_024;
+
     private final LocalSocket socket;
     private final SamBridge bridge;
     private final SessionCommands sessions;
@@ -54,15 +56,12 @@ final class SamConnection implements LocalSocket.Handler {
     @Override
     public void onReady() throws IOException {
         reading = true;
-        byte[] input = socket.peek(MAX_INPUT);
         int left = COMMANDS_PER_TURN;
-        while (left > 0 && !over && !answering && !socket.isBackedUp() && takeCommand(input)) {
-            left--;
-            if (!over) input = socket.peek(MAX_INPUT);
-        }
+        while (takesCommands(left) && takeCommand()) left--;
         reading = false;
         if (over) return;
-        socket.watchInput(input.length < MAX_INPUT);
+        // While it takes no commands, it reads on to see whether the client has gone.
+        socket.watchInput(takesCommands(left) || socket.peek(MAX_INPUT).length < MAX_INPUT);
         if (left == 0) nextTurn.after(1);
         else if (isDone()) socket.closeWith(new byte[0]);
     }
@@ -79,8 +78,23 @@ final class SamConnection implements LocalSocket.Handler {
         return socket.hasInputEnded() && socket.backlog() == 0 && (!answering || sessions.isInUse());
     }
 
+    private boolean takesCommands(int left) {
+        return left > 0 && !over && !answering && !socket.isBackedUp();
+    }
+
+    /** In short steps, since a stream's first bytes may follow, and would be charged to the budget that all sockets share. */
+    private byte[] peekLine() throws IOException {
+        byte[] input = socket.peek(READ_STEP);
+        for (int had = 0; had < input.length && input.length < MAX_LINE && endOfLine(input) < 0; ) {
+            had = input.length;
+            input = socket.peek(had + READ_STEP);
+        }
+        return input;
+    }
+
     /** False if no whole command has come yet. */
-    private boolean takeCommand(byte[] input) {
+    private boolean takeCommand() throws IOException {
+        byte[] input = peekLine();
         int newline = endOfLine(input);
         if (newline < 0) {
             if (input.length >= MAX_LINE) socket.reset();
@@ -90,7 +104,7 @@ final class SamConnection implements LocalSocket.Handler {
         var command = new Command(text);
         if (version != null
                 && (command.verb().equals("DATAGRAM SEND") || command.verb().equals("RAW SEND"))) {
-            return takeDatagram(command, input, newline + 1);
+            return takeDatagram(command, newline + 1);
         }
         socket.skip(newline + 1);
         if (version == null) hello(command);
@@ -161,10 +175,11 @@ final class SamConnection implements LocalSocket.Handler {
     }
 
     /** After a bad SIZE there is no telling where the next command starts. */
-    private boolean takeDatagram(Command command, byte[] input, int start) {
+    private boolean takeDatagram(Command command, int start) throws IOException {
         try {
             command.required("SIZE");
             int end = start + command.number("SIZE", 0, DatagramSubsession.MAX_PAYLOAD);
+            byte[] input = socket.peek(end);
             if (input.length < end) return false;
             socket.skip(end);
             sessions.datagrams(command)

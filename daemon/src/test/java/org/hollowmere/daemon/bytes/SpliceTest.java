@@ -6,6 +6,7 @@ import static org.hollowmere.daemon.bytes.TcpApp.Ending.CLOSED;
 import static org.hollowmere.daemon.bytes.TcpApp.Ending.RESET;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -27,6 +28,7 @@ import org.hollowmere.node.SocketOwners;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two TCP connections joined by a byte stream. Times are virtual, so they count round trips and not speed. */
 class SpliceTest {
@@ -183,6 +185,25 @@ class SpliceTest {
         for (int second = 0; second < 1_200; second++) {
             offerSome(client, rest, 0);
             service.pollAtMost(1_000);
+            reactor.runFor(1_000);
+        }
+
+        reactor.runUntil(() -> service.poll() >= 0 && offerSome(client, rest, Long.MAX_VALUE));
+        client.close();
+        assertThat(service.ending()).isEqualTo(CLOSED);
+        assertThat(service.poll()).isEqualTo(rest.capacity());
+    }
+
+    /** Half of that speed, in the steps in which a kernel with large buffers shows it. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/steady-slow-reader-is-reset.md", withExceptions = UncheckedIOException.class)
+    void norIsOneToAReaderOf500BytesASecond() throws IOException {
+        TcpApp client = bench.connect(port);
+        TcpApp service = server.accept();
+        ByteBuffer rest = ByteBuffer.allocate(20 << 20);
+        for (int second = 1; second <= 1_200; second++) {
+            offerSome(client, rest, 0);
+            for (int piece = 0; second % 400 == 0 && piece < 4; piece++) service.pollAtMost(50_000);
             reactor.runFor(1_000);
         }
 

@@ -5,6 +5,7 @@ import static org.hollowmere.daemon.sam.SamClient.field;
 
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Base64;
 import org.hollowmere.core.wire.Base32;
 import org.hollowmere.daemon.bytes.Bench;
@@ -34,6 +35,19 @@ class SamStreamTest {
         assertThat(service.accept().readLine()).isEqualTo("early");
         assertThat(caller.readLine()).isEqualTo(OK);
         assertThat(bench.network.messages).hasSize(1);
+    }
+
+    @Test
+    void manyClientsThatWriteMuchEarlyAreAllServed() throws IOException {
+        assertThat(sam.hello()
+                        .ask("STREAM FORWARD ID=bob SILENT=true PORT="
+                                + bench.server().port()))
+                .isEqualTo(OK);
+        var callers = new ArrayList<TcpApp>();
+        for (int i = 0; i < 120; i++) callers.add(sam.hello());
+        for (TcpApp caller : callers) caller.write(connect(bob) + "\n" + "x".repeat(50_000));
+
+        for (TcpApp caller : callers) assertThat(caller.readLine()).isEqualTo(OK);
     }
 
     @Test
