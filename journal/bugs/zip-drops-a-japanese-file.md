@@ -8,6 +8,6 @@
 
 **Cause.** In Shift-JIS, GBK and Big5, a letter's second byte may be that of a backslash. The path was split there, by our rule and by the library, which left `.csv`.
 
-**Fix.** In a name that is not UTF-8, a backslash after a byte above 0x7F parts nothing. The files of known programs, such as locks and `Thumbs.db`, are still recognised after it, since it may be a real separator.
+**Fix.** In a name that is not UTF-8, a backslash that could be a letter's second half does not part it. The files of known programs, such as locks and `Thumbs.db`, are still recognised after it. The first form [sent other hidden files](zip-sends-its-hidden-folder.md).
 
-**Cost.** In such an archive with real backslashes, another dot file in a folder whose name is not ASCII counts as visible. Its ending makes the program ask about it.
+**Cost.** A question where the two readings disagree.

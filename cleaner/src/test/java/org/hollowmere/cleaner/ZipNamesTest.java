@@ -1,5 +1,6 @@
 package org.hollowmere.cleaner;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.cleaner.Samples.bytesOf;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Windows writes an archive's names in its own code page, and does not say which. */
 @Tag("slow")
@@ -86,6 +88,30 @@ class ZipNamesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Дело\\.notes.txt", "Иск\\.notes.txt", "Иск\\#Акт.txt#", "Иск\\.vscode\\settings.json"})
+    void anyOtherHiddenFileThereIsLeftOutOrAskedAbout(String name) throws IOException {
+        try (Screening screening = screen(zip(Charset.forName("IBM866"), "a.txt", name))) {
+            assertThat(unzipped(bytesOf(screening)).equals("Text") || screening.isHeldBack())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void soIsAFolderThatIsMarkedAsHiddenAndTheOthersKeepTheirShape() throws IOException {
+        Charset russian = Charset.forName("IBM866");
+        byte[] archive = zip(russian, "Моё\\", "Моё\\me.txt", "Docs\\Иск\\a.txt", "Docs\\Счёт\\a.txt");
+        archive[new String(archive, ISO_8859_1).indexOf("PK\1\2") + 38] = 0x12;
+
+        try (Screening screening = screen(archive)) {
+            assertThat(Samples.members(bytesOf(screening)).keySet())
+                    .containsExactlyInAnyOrder("folder-1/folder-2/file-1.txt", "folder-1/folder-3/file-2.txt");
+            assertThat(keptNames(screening, archive, russian))
+                    .map(name -> name.contains("/") ? name : name.replace('\\', '/'))
+                    .containsExactlyInAnyOrder("Docs/Иск/a.txt", "Docs/Счёт/a.txt");
+        }
+    }
+
     private static List<String> keptNames(Screening screening, byte[] archive, Charset codePage) throws IOException {
         Attachment named = screening.toSend(new Samples.InMemory("all.zip", archive), 1, false, true);
         var names = new ArrayList<String>();
@@ -101,7 +127,7 @@ class ZipNamesTest {
         try (var zip = new ZipOutputStream(bytes, codePage)) {
             for (String name : names) {
                 zip.putNextEntry(new ZipEntry(name));
-                zip.write("Text".getBytes(UTF_8));
+                if (!name.endsWith("\\")) zip.write("Text".getBytes(UTF_8));
             }
         }
         return bytes.toByteArray();

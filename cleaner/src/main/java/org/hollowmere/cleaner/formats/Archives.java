@@ -21,14 +21,16 @@ final class Archives {
     private final Map<String, ZipWriter.Packed> named = new LinkedHashMap<>();
     private final Map<String, String> folders = new HashMap<>();
     private final Set<String> inCodePage;
+    private final boolean usesBackslashes;
 
-    private Archives(Set<String> inCodePage) {
-        this.inCodePage = new HashSet<>(inCodePage);
+    private Archives(byte[] archive) throws IOException {
+        inCodePage = new HashSet<>(Zip.namedInCodePage(archive));
+        usesBackslashes = Zip.usesBackslashes(archive);
     }
 
     static Copy clean(byte[] archive, Cleaning cleaning) throws IOException {
         cleaning.note("file_archive");
-        var copy = new Archives(Zip.namedInCodePage(archive));
+        var copy = new Archives(archive);
         Map<String, byte[]> members = Zip.read(archive, cleaning);
         boolean hasMembers = !members.isEmpty();
         Set<String> marked = Zip.markedHidden(archive);
@@ -45,6 +47,7 @@ final class Archives {
                 cleaning.note("file_hidden_members", name);
                 continue;
             }
+            if (HiddenMembers.mayInclude(name, marked)) cleaning.ask(Hidden.UNCERTAIN_MEMBERS, name);
             if (member.format.called(name).family() == Format.Family.TEXT) cleaning.note("file_text_members", name);
             copy.add(name, member, cleaning.searchLater(name, cleaning.cleanMember(name, member)));
         }
@@ -60,7 +63,10 @@ final class Archives {
     private void add(String name, Original member, Copy cleaned) throws IOException {
         var packed = ZipWriter.Packed.of(
                 cleaned.bytes(), member.format.verdictAsItIs().isPresent());
-        neutral.put(folderOf(name) + "file-" + (neutral.size() + 1) + "." + cleaned.ending(), packed);
+        neutral.put(
+                folderOf(usesBackslashes ? ZipNames.ifLettersAreBytes(name) : name) + "file-" + (neutral.size() + 1)
+                        + "." + cleaned.ending(),
+                packed);
         String own = cleaned.ending().equals(member.ending()) ? name : name + "." + cleaned.ending();
         if (inCodePage.contains(name)) inCodePage.add(own);
         Copy inner = cleaned.withOwnNames();

@@ -9,6 +9,8 @@ import java.util.Locale;
 enum Hidden {
     NAMES,
     UNKNOWN_MEMBERS,
+    /** Of an archive whose names can be read in two ways. */
+    UNCERTAIN_MEMBERS,
     /** LibreOffice saves a deleted formula or frame to a Word document without the mark of its deletion. */
     AMID_DELETED,
     STALE_SUMS,

@@ -16,14 +16,16 @@ import java.util.regex.Pattern;
  * without a last slash. {@code start} is a member's first {@link Format#PREFIX_LENGTH} bytes.
  */
 public final class HiddenMembers {
+    private static final String UNCERTAIN = String.valueOf(ZipNames.UNCERTAIN_BACKSLASH);
+
     /** The locks of editors, and what Windows and macOS keep in folders. */
     private static final String OF_A_PROGRAM = "\\.(~lock\\.|_).*|\\.(DS_Store|git|svn|hg)|~\\$.*"
             + "|(eh)?thumbs(_vista)?\\.db(:.*)?|desktop\\.ini|\\$RECYCLE\\.BIN|System Volume Information"
             + "|.*\\WZone\\.Identifier|__MACOSX|Icon\\r|@eaDir";
 
     /** After what may be half of a letter, a dot may begin a visible file's ending. */
-    private static final Pattern HIDDEN_STEP = Pattern.compile(
-            "(?is)\\.(?!\\.?$).*|(.*%1$s)?(%2$s)(%1$s.*)?".formatted(ZipNames.UNCERTAIN_BACKSLASH, OF_A_PROGRAM));
+    private static final Pattern HIDDEN_STEP =
+            Pattern.compile("(?is)\\.(?!\\.?$).*|(.*%1$s)?(%2$s)(%1$s.*)?".formatted(UNCERTAIN, OF_A_PROGRAM));
 
     /** No folder is one. In Windows's code pages for East Asia, a folder's last letter may end in the byte of a tilde. */
     private static final Pattern BACKUP =
@@ -41,11 +43,18 @@ public final class HiddenMembers {
             end += step.length() + 1;
             if (HIDDEN_STEP.matcher(step).matches() || marked.contains(path.substring(0, end))) return true;
         }
-        return BACKUP.matcher(path).matches();
+        return BACKUP.matcher(path).matches()
+                || marked.stream().anyMatch(folder -> folder.endsWith(UNCERTAIN) && path.startsWith(folder));
     }
 
     public static boolean includes(String path, Set<String> marked, byte[] start) {
         return includes(path, marked) || Format.of(start).family() == Format.Family.FINDER_NOTES;
+    }
+
+    /** Whether it is hidden if its name is in one code page, and not in another. No dot file is called as an ending is. */
+    static boolean mayInclude(String path, Set<String> marked) {
+        return includes(
+                ZipNames.ifLettersAreBytes(path.replaceFirst(UNCERTAIN + "(?=\\.\\p{Alnum}{1,5}$)", "_")), marked);
     }
 
     /** Whom a member's folders name, and its content if it is hidden. What is sent is searched for them. */

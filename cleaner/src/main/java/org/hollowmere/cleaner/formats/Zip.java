@@ -82,15 +82,20 @@ final class Zip {
         return names(archive, ZipNames::isInCodePage);
     }
 
+    /** Some programs for Windows part folders so. */
+    static boolean usesBackslashes(byte[] archive) throws IOException {
+        return !names(archive, ZipNames::hasCertainBackslash).isEmpty();
+    }
+
     private static boolean isFolder(String name, ZipArchiveEntry entry) {
-        return name.endsWith("/") || (name.endsWith("" + ZipNames.UNCERTAIN_BACKSLASH) && entry.getSize() == 0);
+        return name.endsWith("/") || (ZipNames.ifLettersAreBytes(name).endsWith("/") && entry.getSize() == 0);
     }
 
     private static Set<String> names(byte[] archive, Predicate<ZipArchiveEntry> isWanted) throws IOException {
         try (ZipFile zip = open(archive)) {
             return Collections.list(zip.getEntries()).stream()
                     .filter(isWanted)
-                    .map(entry -> ZipNames.of(entry).replaceFirst("/$", ""))
+                    .map(entry -> ZipNames.of(entry).replaceFirst("[/\\\\]$", ""))
                     .collect(Collectors.toSet());
         }
     }

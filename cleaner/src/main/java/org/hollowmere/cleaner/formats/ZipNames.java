@@ -3,6 +3,8 @@ package org.hollowmere.cleaner.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
+import java.util.List;
+import java.util.function.IntPredicate;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 
 /**
@@ -15,13 +17,37 @@ final class ZipNames {
 
     private static final Charset SHOWN = Charset.forName("IBM437");
 
+    /** The bytes that begin a letter of two: in Shift-JIS, and in GBK, Big5 and the Korean page. */
+    private static final List<IntPredicate> FIRST_HALVES =
+            List.of(first -> (first > 0x80 && first < 0xa0) || first >= 0xe0, first -> first > 0x80);
+
     private ZipNames() {}
 
     /** A folder's name ends in a slash. */
     static String of(ZipArchiveEntry entry) {
         if (!isInCodePage(entry)) return entry.getName();
-        String name = new String(entry.getRawName(), SHOWN).replaceAll("(?<=\\P{ASCII})\\\\", "" + UNCERTAIN_BACKSLASH);
-        return name.contains("/") ? name : name.replace('\\', '/');
+        byte[] bytes = entry.getRawName();
+        char[] letters = new String(bytes, SHOWN).toCharArray();
+        for (IntPredicate beginsPair : FIRST_HALVES) {
+            for (int at = 0; at < bytes.length - 1; at++) {
+                if (beginsPair.test(Byte.toUnsignedInt(bytes[at])) && bytes[++at] == '\\')
+                    letters[at] = UNCERTAIN_BACKSLASH;
+            }
+        }
+        String name = new String(letters);
+        // Programs take backslashes for slashes only in a name that has no slash, so either all are replaced or none.
+        return name.contains("/") || name.indexOf(UNCERTAIN_BACKSLASH) >= 0 ? name : name.replace('\\', '/');
+    }
+
+    /** The name as it reads if every letter has one byte. */
+    static String ifLettersAreBytes(String name) {
+        return name.contains("/")
+                ? name
+                : name.replace(UNCERTAIN_BACKSLASH, '/').replace('\\', '/');
+    }
+
+    static boolean hasCertainBackslash(ZipArchiveEntry entry) {
+        return !new String(entry.getRawName(), SHOWN).contains("/") && of(entry).matches("(?s).*[/\\\\].*");
     }
 
     /** macOS and Linux seldom mark their UTF-8. */
