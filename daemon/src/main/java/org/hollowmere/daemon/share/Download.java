@@ -8,11 +8,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.hollowmere.attachment.Attachment;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.store.PrivateFiles;
@@ -43,6 +46,7 @@ final class Download implements Closeable {
         this.manifest = manifest;
         places = manifest.placesIn(folder);
         total = manifest.length();
+        deleteUnlisted(folder);
         openNextUnfinished();
     }
 
@@ -80,6 +84,16 @@ final class Download implements Closeable {
     @Override
     public void close() throws IOException {
         if (file != null) file.close();
+    }
+
+    /** Another release may have chosen other places. Whatever is in the folder in the end passes for whole. */
+    private void deleteUnlisted(Path folder) throws IOException {
+        if (Files.notExists(folder)) return;
+        try (Stream<Path> left = Files.walk(folder)) {
+            for (Path entry : left.sorted(Comparator.reverseOrder()).toList()) {
+                if (places.stream().noneMatch(place -> place.startsWith(entry))) Files.delete(entry);
+            }
+        }
     }
 
     private Manifest.Entry entry() {

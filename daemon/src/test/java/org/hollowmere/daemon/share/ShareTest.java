@@ -151,6 +151,14 @@ class ShareTest {
     }
 
     @Test
+    void whatAnEarlierRunLeftUnderAnotherNameIsNotSaved() throws Exception {
+        Path left = root.resolve("to/unfinished-" + linkOf(false).name() + "/files/cut name");
+        Files.writeString(Files.createDirectories(left).resolve("stump"), "a");
+
+        assertThat(fetch(files(entry("a", "abc")), data("abc"), Signal.DONE)).containsExactly(root.resolve("to/a"));
+    }
+
+    @Test
     void bytesThatAPowerCutDamagedAreFetchedAgain() throws Exception {
         ShareMessage listed = files(entry("a", "abcd"));
         assertThatThrownBy(() -> fetch(listed, data("\0\0"))).isInstanceOf(Problem.class);
