@@ -10,38 +10,55 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.hollowmere.client.Client;
 import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.testnet.Testnet;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What a router does with network files. The relays of the first edition are never started, and those of the later ones run. */
+/** What a router does with network files. The first edition lists relays that run only if a test starts them. */
 class StrandedRouterIT {
     @RegisterExtension
     static final RealNetwork NETWORK = new RealNetwork(Testnet.MIN_ROUTERS);
 
-    @TempDir
-    Path work;
+    private final Path work;
+    private final Testnet first;
 
-    @BeforeEach
-    void planRelays() throws Exception {
-        Testnet.plan(work, Testnet.MIN_ROUTERS);
+    StrandedRouterIT(@TempDir Path work) throws Exception {
+        this.work = work;
+        first = Testnet.plan(work, Testnet.MIN_ROUTERS);
     }
 
     @Test
     void itTurnsToTheCardsOfAnEditionThatCameWhileItRan() throws Exception {
         Path second = nextEdition(work, "--cards", NETWORK.testnet().directory().resolve("bootstrap"));
-        try (Run router = router(work)) {
-            router.awaitLine("Started");
-            Run.hollowmere("network", "publish", second, "--data", work.resolve("router"))
-                    .succeeded();
-
+        first.up(List.of(), _ -> {});
+        try (Run router = router(work, "--client")) {
             router.awaitLine("Joined the network");
+            Run.hollowmere(
+                            "network",
+                            "publish",
+                            second,
+                            "--data",
+                            first.routers().getFirst().data())
+                    .succeeded();
+            try (Client owner = Client.connect(work.resolve("router"))) {
+                String address = Client.await(owner.request("open")).text("address");
+                Run.await("the second edition", () -> status().contains("\"1.2\""));
+                first.down();
+
+                Run.await(
+                        "an answer",
+                        () -> Run.hollowmere("ping", address, "--data", NETWORK.data(0))
+                                        .exitCode()
+                                == 0);
+            }
+        } finally {
+            first.down();
         }
     }
 
