@@ -14,6 +14,7 @@ import org.hollowmere.client.Client;
 import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -46,9 +47,12 @@ class StrandedRouterIT {
                             "--data",
                             first.routers().getFirst().data())
                     .succeeded();
+            for (LocalRouter relay : first.routers()) {
+                Run.await("every floodfill to have it", () -> !relay.floodfill() || hasSecondEdition(relay.data()));
+            }
             try (Client owner = Client.connect(work.resolve("router"))) {
                 String address = Client.await(owner.request("open")).text("address");
-                Run.await("the second edition", () -> status().contains("\"1.2\""));
+                Run.await("the second edition", () -> hasSecondEdition(work.resolve("router")));
                 first.down();
 
                 Run.await(
@@ -98,7 +102,7 @@ class StrandedRouterIT {
             router.awaitLine("Joined the network");
             Thread.sleep(Duration.ofSeconds(20));
 
-            assertThat(status()).contains("\"1.2\"");
+            assertThat(hasSecondEdition(work.resolve("router"))).isTrue();
         }
     }
 
@@ -117,6 +121,12 @@ class StrandedRouterIT {
         command.addAll(List.of("--data", work.resolve("router"), "--listen=127.0.0.1:" + FreePorts.next()));
         command.addAll(List.of(options));
         return Run.start(command.toArray());
+    }
+
+    private static boolean hasSecondEdition(Path data) throws Exception {
+        try (Client client = Client.connect(data)) {
+            return client.status().object("network_file").text("edition").equals("1.2");
+        }
     }
 
     private String status() throws Exception {
