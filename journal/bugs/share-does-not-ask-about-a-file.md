@@ -10,4 +10,4 @@
 
 **Fix.** It says why the file cannot be cleaned, and asks whether to send the original.
 
-**Cost.** For `share`, `--allow-hidden FILE` now covers that too, as its guide said. `tip` and the chat still refuse.
+**Cost.** For `share`, `--allow-hidden FILE` now covers that too, [for kinds that are never cleaned](killed-cleaner-sends-the-original.md). `tip` and the chat still refuse.

@@ -14,6 +14,7 @@ import org.hollowmere.cleaner.CopyBudget;
 import org.hollowmere.cleaner.MetadataCleaner;
 import org.hollowmere.cleaner.Screening;
 import org.hollowmere.cleaner.formats.Finding;
+import org.hollowmere.cleaner.formats.Format;
 import org.hollowmere.newsroom.attachment.JoinedFiles;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.Text;
@@ -51,7 +52,7 @@ final class FileOptions {
             paramLabel = "FILE",
             description =
                     "Send this file without asking, even if it is of an unknown kind or its cleaned copy has hidden content or a name."
-                            + " `share` also sends the original of one that cannot be cleaned.")
+                            + " `share` also sends the original of a kind that is never cleaned, such as an e-mail.")
     private List<Path> allowed = new ArrayList<>();
 
     private final List<Screening> screened = new ArrayList<>();
@@ -163,8 +164,17 @@ final class FileOptions {
             throws IOException, Problem {
         String report = report(screening) + (cannotBeCleaned(screening) ? " " + Text.of("file_original_instead") : "");
         String warning = Text.printable(file.name()) + ": " + report;
-        if (isAllowed(file.path())) System.err.println(warning + " " + Text.of("file_allowed"));
-        else if (!agrees.test(warning)) throw Text.problem("not_agreed_command", file.name(), report);
+        // For a kind that can be cleaned, the option was given for the copy, which may have failed only this time.
+        boolean optionAgrees = !cannotBeCleaned(screening) || formatOf(file).hasNoCleaner();
+        if (optionAgrees && isAllowed(file.path())) System.err.println(warning + " " + Text.of("file_allowed"));
+        else if (!agrees.test(warning))
+            throw optionAgrees
+                    ? Text.problem("not_agreed_command", file.name(), report)
+                    : Text.problem("held_back_command", file.name(), report(screening));
+    }
+
+    private static Format formatOf(LocalFile file) throws IOException {
+        return Format.of(file.read(0, (int) Math.min(file.length(), Format.PREFIX_LENGTH)));
     }
 
     private boolean isAllowed(Path file) throws IOException {

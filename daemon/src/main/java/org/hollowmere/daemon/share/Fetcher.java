@@ -55,6 +55,7 @@ public final class Fetcher implements Closeable {
     private final boolean isFirstRun;
     private BooleanSupplier mayHaveClaimed = () -> false;
     private long heardAtNanos;
+    private boolean hasAnswered;
     private boolean isWaiting;
 
     /** It makes {@code target} if need be. */
@@ -137,6 +138,8 @@ public final class Fetcher implements Closeable {
         var entries = new ArrayList<Manifest.Entry>();
         while (receive(channel) instanceof ShareMessage.Files(Manifest piece, boolean isLast)) {
             entries.addAll(piece.files());
+            hasAnswered = true;
+            if (!isChecked()) heardAtNanos = System.nanoTime();
             if (entries.size() > Manifest.MAX_FILES) throw new Malformed("it lists too many files");
             if (isLast) return new Manifest(entries);
         }
@@ -201,7 +204,9 @@ public final class Fetcher implements Closeable {
 
     /** False if it is done all the same. */
     private boolean keepsTrying(Patience patience) throws Problem {
-        Duration limit = isChecked() ? patience.onceSaved() : hasBegun() ? patience.onceBegun() : patience.atFirst();
+        Duration limit = isChecked()
+                ? patience.onceSaved()
+                : hasAnswered || hasBegun() ? patience.onceBegun() : patience.atFirst();
         if (!isWaiting && !isChecked()) progress.onNote("Waiting for the sender...");
         isWaiting = true;
         if (Duration.ofNanos(System.nanoTime() - heardAtNanos).compareTo(limit) < 0) return true;

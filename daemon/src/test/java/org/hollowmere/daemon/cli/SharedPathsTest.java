@@ -96,6 +96,14 @@ class SharedPathsTest {
                 .containsExactly(Treatment.NOT_CLEANED);
     }
 
+    @Test
+    void anOptionThatMayHaveBeenGivenForACopySendsNoOriginal() throws Exception {
+        Path broken = write("case/papers.zip", "PK\3\4 and no more");
+
+        assertThatThrownBy(() -> prepare("case", "--allow-hidden", broken.toString()))
+                .hasMessageContaining("Nothing was sent");
+    }
+
     private List<Attachment> prepare(String folder, String... options) throws Problem {
         return CommandLine.populateCommand(new FileOptions(), options)
                 .prepareForShare(SharedPaths.of(List.of(root.resolve(folder)), told::add), new Output());

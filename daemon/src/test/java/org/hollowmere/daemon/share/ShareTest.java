@@ -286,6 +286,18 @@ class ShareTest {
     }
 
     @Test
+    void aSenderThatHasBegunItsListIsWaitedFor() throws Exception {
+        var streams = new ArrayDeque<>(List.of(
+                new Script(new ShareMessage.Files(new Manifest(List.of(entry("a", ""))), false)),
+                new Script(files(entry("a", "")), Signal.DONE)));
+        var onceBegun = new Fetcher.Patience(Duration.ZERO, Duration.ofDays(1), Duration.ZERO, Duration.ZERO);
+
+        try (var fetcher = new Fetcher(linkOf(false), root.resolve("to"), progress)) {
+            assertThat(fetcher.fetch(streams::remove, onceBegun)).containsExactly(root.resolve("to/a"));
+        }
+    }
+
+    @Test
     void aListWithoutEndIsRefused() {
         var piece = new ShareMessage.Files(new Manifest(List.of(entry("a", ""))), false);
         var script = new ShareMessage[Manifest.MAX_FILES + 1];
