@@ -22,6 +22,7 @@ and never spares a file from one. Signatures stay for the common formats, which 
 Source code and JSON are on the list of endings, since an editor shows all of them, and a folder of them would otherwise need hundreds of answers. XML is not, since many programs keep their documents in it.
 
 A file is rewritten as a web page only if it says that it is one, by a doctype, `<html>` or a `<meta>` that only HTML has. Holding back only those with unknown elements was not enough: a chat between `<a>` and `<b>` has none.
+Nor is it rewritten if its ending opens as text, since its owner then sees the tags: [a PHP file lost its code](../bugs/source-code-is-taken-for-a-web-page.md).
 
 ## What is left
 

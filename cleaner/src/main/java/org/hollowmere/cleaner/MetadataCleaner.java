@@ -72,11 +72,10 @@ public final class MetadataCleaner implements Screener {
     private Screening read(String name, long length, InputStream content, boolean clean) throws IOException {
         var version = new FileVersion(length);
         byte[] bytes = version.readNext(content);
-        Format format = Format.of(bytes);
+        Format format = Format.of(bytes).called(name);
         if (clean ? format.verdictAsItIs().isPresent() : !format.isContainer()) {
             for (byte[] later = bytes; later.length > 0; later = version.readNext(content))
                 format = format.inViewOf(bytes, later);
-            format = format.called(name);
             return new Screening(
                     Report.of(format.verdictAsItIs().orElse(Verdict.UNKNOWN_KIND), format), version, List.of());
         }

@@ -28,6 +28,8 @@ class TextKindsTest {
                 "<?xml version='1.0'?>\n<table><row account='NL-7731'><sum>4000</sum><tax>12</tax></row></table>",
                 "<table><tr account='NL-7731'><td>4000</td></tr></table>",
                 "<meta><sum>4000</sum><tax>12</tax></meta>",
+                "<?xml version='1.0'?><meta name='fees'><d:sum>4000</d:sum><d:tax>12</d:tax></meta>",
+                "<?php pay(4000); ?>\n<!DOCTYPE html><p>Paid",
                 "<a> Pay them.\n<b> No.\n",
                 "<h2>Memo</h2><p hidden>Novak</p>",
                 "<!-- saved -->\n<Project><Author>Novak</Author></Project>",
@@ -74,6 +76,18 @@ class TextKindsTest {
     void aDocumentThatIsWrappedAsMailIsHeldBack(String headers) throws IOException {
         for (byte[] file : inEachEncoding(headers + "\r\nPG86QXV0aG9yPk5vdmFr\r\n"))
             assertThat(screen("memo.txt", file).verdict()).isEqualTo(Verdict.OTHER_DOCUMENT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pay.php", "server.log", "notes.md", "fees.XML"})
+    void aPageWhoseOwnerSeesItsTagsKeepsThem(String name) throws IOException {
+        String text = "<html><p>502</p></html>\n<a> Pay them.";
+
+        assertThat(screen(name, text.getBytes(UTF_8)).verdict()).isEqualTo(Verdict.UNKNOWN_KIND);
+        try (Screening archive = screen(zip(name, text))) {
+            assertThat(archive.verdict()).isEqualTo(Verdict.PARTLY_CLEANED);
+            assertThat(Samples.unzipped(bytesOf(archive))).isEqualTo(text);
+        }
     }
 
     @Test

@@ -11,6 +11,8 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.ZipEntry;
@@ -22,6 +24,7 @@ import org.hollowmere.attachment.Attachment;
 import org.hollowmere.cleaner.formats.Verdict;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +57,18 @@ class ZipNamesTest {
             assertThat(unzipped(bytesOf(screening))).isEqualTo("TextText");
             assertThat(keptNames(screening, archive, codePage)).containsExactly("a.txt", name);
         }
+    }
+
+    @Test
+    void infoZipReadsANameInUtf8(@TempDir Path folder) throws IOException {
+        byte[] archive = zip(UTF_8, "Größe.txt");
+        try (Screening screening = screen(archive)) {
+            Attachment named = screening.toSend(new Samples.InMemory("all.zip", archive), 1, false, true);
+            Files.write(folder.resolve("copy.zip"), named.read(0, (int) named.length()));
+        }
+
+        assertThat(Samples.shell(folder, "LC_ALL=C.UTF-8 unzip -q copy.zip && cat Gr$'\\xc3\\xb6\\xc3\\x9f'e.txt"))
+                .isEqualTo("Text");
     }
 
     @Test

@@ -41,14 +41,14 @@ final class Archives {
                         (String name) -> name.contains("__MACOSX/") || name.endsWith(".DS_Store"))
                 .thenComparing(name -> HiddenMembers.includes(name, marked) ? "" : name, FileNames::compare);
         for (String name : members.keySet().stream().sorted(order).toList()) {
-            var member = Original.of(requireNonNull(members.remove(name)));
+            var member = Original.of(name, requireNonNull(members.remove(name)));
             HiddenMembers.namedBy(name, marked, member.start).forEach(cleaning::add);
             if (HiddenMembers.includes(name, marked, member.start)) {
                 cleaning.note("file_hidden_members", name);
                 continue;
             }
             if (HiddenMembers.mayInclude(name, marked)) cleaning.ask(Hidden.UNCERTAIN_MEMBERS, name);
-            if (member.format.called(name).family() == Format.Family.TEXT) cleaning.note("file_text_members", name);
+            if (member.format.family() == Format.Family.TEXT) cleaning.note("file_text_members", name);
             copy.add(name, member, cleaning.searchLater(name, cleaning.cleanMember(name, member)));
         }
         if (hasMembers && copy.neutral.isEmpty()) throw new HeldBack(Verdict.ALL_HIDDEN);

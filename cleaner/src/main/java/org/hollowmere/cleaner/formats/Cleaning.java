@@ -106,7 +106,7 @@ final class Cleaning {
             case OTHER_ARCHIVE -> throw new HeldBack(Verdict.OTHER_ARCHIVE);
             case FINDER_NOTES -> throw new HeldBack(Verdict.NOT_CLEANED);
             case TEXT, UNKNOWN -> {
-                Format whole = file.format.inViewOf(file.start, file.bytes()).called(member);
+                Format whole = file.format.inViewOf(file.start, file.bytes());
                 if (whole.family() == Format.Family.UNKNOWN) ask(Hidden.UNKNOWN_MEMBERS, "");
                 yield Copy.of(ending, file.bytes());
             }

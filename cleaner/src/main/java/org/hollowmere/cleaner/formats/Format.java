@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** The kinds of file, told by their first bytes. A name may be wrong, so it can only keep text from passing as plain. */
+/** The kinds of file, told by their first bytes. A name may be wrong, so it can only cause a question. */
 public record Format(Family family, String ending) {
     /** The headers of an e-mail can be this long. */
     public static final int PREFIX_LENGTH = 64 << 10;
@@ -114,8 +114,10 @@ public record Format(Family family, String ending) {
                 .orElseGet(() -> TextFormats.of(start));
     }
 
-    /** The kind of a file with that name. Text shows all that it has only to someone who opens it as text. */
+    /** The kind of a file with that name. Text shows all that it has only to someone who opens it as text, and to
+     * them a page's tags are content, which cleaning would drop. */
     public Format called(String name) {
+        if (family == Family.HTML && TextFormats.showsItsTags(name)) return new Format(Family.UNKNOWN, "txt");
         return family == Family.TEXT && !TextFormats.isOpenedAsText(name) ? new Format(Family.UNKNOWN, ending) : this;
     }
 
@@ -130,6 +132,14 @@ public record Format(Family family, String ending) {
             case TEXT -> Optional.of(Verdict.NOTHING_FOUND);
             case UNKNOWN -> Optional.of(Verdict.UNKNOWN_KIND);
             default -> Optional.empty();
+        };
+    }
+
+    /** Whether it is of a known kind of which no cleaned copy is ever made. */
+    public boolean hasNoCleaner() {
+        return switch (family) {
+            case MAIL, COMPOUND, OTHER_PICTURE, OTHER_DOCUMENT, OTHER_ARCHIVE -> true;
+            default -> false;
         };
     }
 

@@ -29,15 +29,23 @@ final class Original {
     private String ending;
 
     Original(InputStream content, long length) throws IOException {
+        this("", content, length);
+    }
+
+    private Original(String name, InputStream content, long length) throws IOException {
         this.length = length;
         start = content.readNBytes(Format.PREFIX_LENGTH);
         this.content = new SequenceInputStream(new ByteArrayInputStream(start), content);
-        format = Format.of(start);
+        format = Format.of(start).called(name);
         ending = format.ending();
     }
 
     static Original of(byte[] bytes) throws IOException {
-        return new Original(new ByteArrayInputStream(bytes), bytes.length);
+        return of("", bytes);
+    }
+
+    static Original of(String name, byte[] bytes) throws IOException {
+        return new Original(name, new ByteArrayInputStream(bytes), bytes.length);
     }
 
     InputStream stream() {

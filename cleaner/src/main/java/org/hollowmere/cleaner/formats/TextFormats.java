@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -22,18 +23,17 @@ final class TextFormats {
     private static final Pattern SVG = Pattern.compile("(?s)" + PROLOGUE + "<(\\w+:)?svg[\\s>]");
 
     /** Cleaning drops tags, so only what calls itself a page is one. An export or a chat's log may begin with any other tag. */
-    private static final Pattern HTML = Pattern.compile(
-            "(?is)" + PROLOGUE
-                    + "(<(!DOCTYPE\\s++html|html)[\\s>]|(<head>\\s*+)?(<title>[^<]*+</title>\\s*+)?<meta\\s++(charset|http-equiv|name)\\s*+=)");
+    private static final Pattern HTML = Pattern.compile("(?is)\\s*+(?><!--.*?-->\\s*+)*+"
+            + "((?><\\?xml.*?\\?>\\s*+|<!--.*?-->\\s*+)*+<(!DOCTYPE\\s++html|html)[\\s>]"
+            + "|(<head>\\s*+)?(<title>[^<]*+</title>\\s*+)?<meta\\s++(charset|http-equiv|name)\\s*+=)");
 
     /**
      * Text that is written for a program: markup; cards and calendars; a printer's job; drawings in DXF, STEP and IFC; and
      * the exchange formats of banks, spreadsheets and family trees.
      */
-    private static final Pattern FOR_A_PROGRAM =
-            Pattern.compile("(?is)\\s*+(<\\?xml|<!DOCTYPE\\s++(?!svg)|BEGIN:V[A-Z]++\\R"
-                    + "|\\x1b(%-12345X|E\\x1b)|@PJL|(999\\R[^\\r\\n]*+\\s++)*+0\\s++SECTION\\s|ISO-10303-21;|OFXHEADER:|ID;P|0 HEAD\\R)|"
-                    + PROLOGUE + "<[\\p{L}_][^\\s<>/]*+[\\s>/]");
+    private static final Pattern FOR_A_PROGRAM = Pattern.compile("(?is)\\s*+(<\\?xml|BEGIN:V[A-Z]++\\R"
+            + "|\\x1b(%-12345X|E\\x1b)|@PJL|(999\\R[^\\r\\n]*+\\s++)*+0\\s++SECTION\\s|ISO-10303-21;|OFXHEADER:|ID;P|0 HEAD\\R)|"
+            + PROLOGUE + "<(!DOCTYPE\\s++(?!svg)|[\\p{L}_][^\\s<>/]*+[\\s>/])");
 
     /** The endings under which a file is opened as text, so that its owner can have seen all of it. */
     private static final Pattern OPENED_AS_TEXT = Pattern.compile(
@@ -73,6 +73,12 @@ final class TextFormats {
     static boolean isOpenedAsText(String name) {
         Matcher ending = ENDING.matcher(name);
         return !ending.find() || OPENED_AS_TEXT.matcher(ending.group(1)).matches();
+    }
+
+    /** True if a file of that name is not opened as a web page, but shows its tags. */
+    static boolean showsItsTags(String name) {
+        return ENDING.matcher(name).find()
+                && (isOpenedAsText(name) || name.toLowerCase(Locale.ROOT).endsWith(".xml"));
     }
 
     /** Good enough to find a file's structure, which is in ASCII. No byte that is sent passes through this. */

@@ -23,6 +23,9 @@ final class ZipWriter {
     private static final int CENTRAL_HEADER = 0x02014b50;
     private static final int END = 0x06054b50;
     private static final int NAME_IS_UTF_8 = 1 << 11;
+    private static final int DOS = 0;
+    private static final int UNIX = 3;
+    private static final int PLAIN_FILE = 0100644;
 
     /** The first of February 1980, for everyone. */
     private static final int NO_TIME = (2 << 5 | 1) << 16;
@@ -54,10 +57,13 @@ final class ZipWriter {
             byte[] name = isUtf8 ? member.getKey().getBytes(UTF_8) : ZipNames.inCodePage(member.getKey());
             if (name.length > Character.MAX_VALUE) throw new IOException("a name is too long");
             byte[] fields = fieldsOfBothHeaders(member.getValue(), isUtf8, name.length);
+            // Info-ZIP converts a name that was made on DOS, even if it is marked as UTF-8.
+            boolean asOnUnix = isUtf8 && name.length != member.getKey().length();
             directory.write(buffer(46)
                     .putInt(CENTRAL_HEADER)
-                    .putShort((short) 20) // Made by version 2.0, on DOS.
+                    .putShort((short) ((asOnUnix ? UNIX : DOS) << 8 | 20))
                     .put(fields)
+                    .putInt(38, asOnUnix ? PLAIN_FILE << 16 : 0)
                     .putInt(42, archive.size())
                     .array());
             directory.write(name);

@@ -72,7 +72,7 @@ public final class TabScreener implements Screener {
     public Screening screen(String name, long length, InputStream content) throws IOException {
         var version = new FileVersion(length);
         byte[] start = version.readNext(content);
-        Format format = Format.of(start);
+        Format format = Format.of(start).called(name);
         String ending = COPIED_AS.get(format.ending());
         var picture = new ByteArrayOutputStream();
         boolean keeps = ending != null && length <= MAX_PICTURE_BYTES;
@@ -80,7 +80,6 @@ public final class TabScreener implements Screener {
             format = format.inViewOf(start, bytes);
             if (keeps) picture.write(bytes);
         }
-        format = format.called(name);
         if (format.verdictAsItIs().isPresent())
             return new Screening(Report.of(format.verdictAsItIs().get(), format), version, List.of());
         if (ending == null) return heldBack("tab_file_other_kind", endingOf(name, format), version);
