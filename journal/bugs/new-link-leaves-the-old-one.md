@@ -12,4 +12,4 @@
 
 Sorting the paths would not have covered a folder and its files, or a part of them, and would have renamed the shares on people's disks.
 
-**Cost.** Another person's share of the same file is given up too, and the command says how many it ended. A share that b664abbb left has no list until it has run again, so only its own spelling finds it.
+**Cost.** Another person's share of the same file is given up too, and the command says how many it ended. A share that b664abbb left has no list until it has run again, [so it is given up too](new-link-spares-an-older-share.md).

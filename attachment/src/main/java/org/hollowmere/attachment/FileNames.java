@@ -24,9 +24,9 @@ public final class FileNames {
     private static final int MAX_KEPT_BYTES = MAX_BYTES - 15;
 
     private static final int KEPT_ENDING = 12;
-    /** All but letters, digits, marks and four signs; and the letters and marks that are drawn as nothing. */
+    /** All but letters, digits, marks and five signs; and the letters and marks that are drawn as nothing. */
     private static final Pattern UNWANTED = Pattern.compile(
-            "[[^\\p{L}\\p{Nd}\\p{M} ._-]\\u034f\\u115f\\u1160\\u17b4\\u17b5\\u180b-\\u180f\\ufe00-\\ufe0f"
+            "[[^\\p{L}\\p{Nd}\\p{M} ._\\u2212-]\\u034f\\u115f\\u1160\\u17b4\\u17b5\\u180b-\\u180f\\ufe00-\\ufe0f"
                     + "\\x{e0100}-\\x{e01ef}]");
 
     /** A number keeps its sign, as one that no command takes for an option. */
@@ -76,7 +76,7 @@ public final class FileNames {
         String last = whole.substring(Math.max(whole.lastIndexOf('/'), whole.lastIndexOf('\\')) + 1);
         String plain = UNWANTED.matcher(last)
                 .replaceAll("_")
-                .replaceAll("(?<= )-(?=\\d)", MINUS)
+                .replaceAll("(?<=^| )-(?=\\d)", MINUS)
                 .replaceAll(" [ -]*", " ")
                 .replaceAll("^[ .-]+|[ .]+$", "");
         if (plain.isEmpty()) return "file";

@@ -27,7 +27,8 @@ class FileNamesTest {
 
     @Test
     void aNumberKeepsItsSign() {
-        assertThat(FileNames.harmless(List.of("change -500.txt"))).containsExactly("change \u2212500.txt");
+        assertThat(FileNames.harmless(List.of("change -500.txt", "-5.txt", "\u22126.txt")))
+                .containsExactly("change \u2212500.txt", "\u22125.txt", "\u22126.txt");
     }
 
     @Test
@@ -66,7 +67,7 @@ class FileNamesTest {
     void aNameOfAnyLengthIsDealtWith() {
         assertThat(FileNames.harmless(
                         List.of("a" + ".".repeat(10_000_000) + "pdf", "a" + "\u0301\u0316".repeat(5_000_000) + ".pdf")))
-                .allMatch(name -> name.getBytes(UTF_8).length <= 240 && name.endsWith(".pdf"));
+                .allMatch(name -> Math.abs(name.getBytes(UTF_8).length - 239) <= 1 && name.endsWith(".pdf"));
     }
 
     @Test

@@ -38,7 +38,8 @@ public final class CopyBudget {
             return screening;
         }
         var remade = new ArrayList<CleanedCopy>();
-        for (CleanedCopy copy : screening.copies()) remade.add(new Remade(copy, remade.size(), again));
+        for (CleanedCopy copy : screening.copies())
+            remade.add(new Remade(copy, remade.size(), screening.version(), again));
         hold(again, screening.copies());
         return new Screening(screening.report(), screening.version(), List.copyOf(remade));
     }
@@ -59,15 +60,17 @@ public final class CopyBudget {
         private final long length;
         private final byte[] sha256;
         private final int index;
+        private final FileVersion version;
         private final Again again;
         private volatile Treatment treatment;
 
-        Remade(CleanedCopy first, int index, Again again) throws IOException {
+        Remade(CleanedCopy first, int index, FileVersion version, Again again) throws IOException {
             ending = first.ending();
             length = first.length();
             sha256 = first.sha256();
             treatment = first.treatment();
             this.index = index;
+            this.version = version;
             this.again = again;
         }
 
@@ -85,7 +88,9 @@ public final class CopyBudget {
             List<CleanedCopy> copies = screening.copies();
             if (index >= copies.size() || !Arrays.equals(copies.get(index).sha256(), sha256)) {
                 screening.close();
-                throw new FileChanged();
+                throw screening.version().isSameAs(version)
+                        ? new IOException("cleaning it again has failed")
+                        : new FileChanged();
             }
             hold(again, copies);
         }

@@ -40,6 +40,16 @@ class CopyBudgetTest {
         assertThat(inMemory()).isZero();
     }
 
+    @Test
+    void aCleaningThatFailsIsNotBlamedOnTheFile() throws IOException {
+        var budget = new CopyBudget(0);
+        Screening first = page("one");
+        Screening kept = budget.keep(first, () -> new Screening(first.report(), first.version(), List.of()));
+        budget.makeRoom();
+
+        assertThatThrownBy(() -> bytesOf(kept)).hasMessage("cleaning it again has failed");
+    }
+
     private Screening page(String word) throws IOException {
         made.add(Samples.screen(("<html><p>" + word).getBytes(UTF_8)));
         return made.getLast();

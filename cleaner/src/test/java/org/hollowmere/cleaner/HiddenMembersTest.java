@@ -63,6 +63,13 @@ class HiddenMembersTest {
     }
 
     @Test
+    void andWhatAFolderListsAsHidden() throws IOException {
+        try (Screening screening = screen(zip("a/diary.txt", LOCK, "a/.hidden", "diary.txt\n", "diary.txt", "Shown"))) {
+            assertThat(unzipped(bytesOf(screening))).isEqualTo("Shown");
+        }
+    }
+
+    @Test
     void aFolderIsNoBackupAndMembersAreNumberedAsPeopleCount() throws IOException {
         try (Screening screening =
                 screen(zip("2021~/page-10.txt", "c", "2021~/page-2.txt", "b", "2021~/Page-01.txt", "a"))) {

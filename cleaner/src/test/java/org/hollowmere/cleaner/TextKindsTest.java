@@ -50,7 +50,8 @@ class TextKindsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"plan.gcode", "notes.ipynb", "part.3mf", "memo.DOC", "a.txt.rdp"})
+    @ValueSource(
+            strings = {"plan.gcode", "notes.ipynb", "part.3mf", "memo.DOC", "a.txt.rdp", "gear.prt.3", "part.obj (1)"})
     void soDoesAnyTextThatIsOpenedByAProgram(String name) throws IOException {
         assertThat(screen(name, "saved by novak".getBytes(UTF_8)).verdict()).isEqualTo(Verdict.UNKNOWN_KIND);
         try (Screening archive = screen(zip("a.txt", "A note.", "inner/" + name, "saved by novak"))) {

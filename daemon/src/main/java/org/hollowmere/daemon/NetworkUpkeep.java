@@ -57,6 +57,11 @@ final class NetworkUpkeep implements AutoCloseable {
                 && BootstrapFile.hasOwnCards(settings.bootstrap(), new SodiumCrypto());
         Optional<NetworkFile> packaged = settings.testnet() || hasOwnCards ? Optional.empty() : NetworkFiles.packaged();
         boolean hasOnlyCards = hasOwnCards && settings.network().file() == null;
+        if (hasOnlyCards && !settings.testnet() && NetworkFiles.isPackaged()) {
+            LOG.warn(
+                    "Its list of cards takes the place of the package's network file, so it will hear of no new version."
+                            + " To use that file, empty the list.");
+        }
         Optional<NetworkFile> kept = hasOnlyCards ? Optional.empty() : directory.savedNetworkFile();
         known = settings.network().open(packaged, kept, settings.testnet(), new KnownNetwork.User() {
             @Override

@@ -47,7 +47,7 @@ public final class BootstrapFile {
      */
     public static boolean hasOwnCards(@Nullable Path named, Crypto crypto) throws Problem {
         if (named != null) return !isPackaged(named) || !read(named, crypto).isEmpty();
-        return NetworkFiles.packaged().isPresent() && !readPackaged(crypto).isEmpty();
+        return NetworkFiles.isPackaged() && !readPackaged(crypto).isEmpty();
     }
 
     /** False if it cannot be read. {@link #read} then says why. */

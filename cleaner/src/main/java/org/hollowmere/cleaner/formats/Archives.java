@@ -33,7 +33,11 @@ final class Archives {
         var copy = new Archives(archive);
         Map<String, byte[]> members = Zip.read(archive, cleaning);
         boolean hasMembers = !members.isEmpty();
-        Set<String> marked = Zip.markedHidden(archive);
+        Set<String> marked = new HashSet<>(Zip.markedHidden(archive));
+        members.forEach((name, content) -> {
+            String folder = name.substring(0, name.lastIndexOf('/') + 1);
+            if (name.equals(folder + HiddenMembers.LIST)) marked.addAll(HiddenMembers.listedIn(folder, content));
+        });
         // The new numbers are all that is left of the members' order, so page-2 must come before page-10. Only the
         // first few
         // that are left out are named, so those that nobody would miss come last.

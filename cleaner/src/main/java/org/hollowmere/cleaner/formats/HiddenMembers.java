@@ -2,6 +2,7 @@ package org.hollowmere.cleaner.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,9 @@ import java.util.regex.Pattern;
  * without a last slash. {@code start} is a member's first {@link Format#PREFIX_LENGTH} bytes.
  */
 public final class HiddenMembers {
+    /** GNOME and KDE hide the names that a file of this name lists. */
+    public static final String LIST = ".hidden";
+
     private static final String UNCERTAIN = String.valueOf(ZipNames.UNCERTAIN_BACKSLASH);
 
     /** The locks of editors, and what Windows and macOS keep in folders. */
@@ -49,6 +53,15 @@ public final class HiddenMembers {
 
     public static boolean includes(String path, Set<String> marked, byte[] start) {
         return includes(path, marked) || Format.of(start).family() == Format.Family.FINDER_NOTES;
+    }
+
+    /** The paths that a folder's {@link #LIST} marks. The folder's own ends in a slash, or is empty. */
+    public static List<String> listedIn(String folder, byte[] list) {
+        return new String(list, UTF_8)
+                .lines()
+                .filter(name -> !name.isEmpty())
+                .map(folder::concat)
+                .toList();
     }
 
     /** Whether it is hidden if its name is in one code page, and not in another. No dot file is called as an ending is. */

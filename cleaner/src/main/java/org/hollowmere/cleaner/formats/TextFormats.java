@@ -40,8 +40,8 @@ final class TextFormats {
             "(?i)txt|text|csv|tsv|tab|psv|log|md|markdown|rst|adoc|json"
                     + "|jsonl|ndjson|ya?ml|toml|sql|tex|diff|patch|c|h|cc|cpp|hpp|cs|css|go|java|js|kt|php|pl|py|r|rb|rs|sh|swift|ts");
 
-    /** A last part without a letter is a number or a date, as in {@code access.log.1}. */
-    private static final Pattern ENDING = Pattern.compile("\\.([\\d_-]*+[A-Za-z][\\w-]*+)$");
+    /** Numbers may follow it, as in {@code access.log.1} and {@code part.obj (2)}. */
+    private static final Pattern ENDING = Pattern.compile("\\.([\\d_-]*+[A-Za-z][\\w-]*+)[\\d.() _-]*+$");
 
     private static final Pattern OFFICE_XML = Pattern.compile("(?s)\\s*+<.*?(urn:oasis:names:tc:opendocument"
             + "|urn:schemas-microsoft-com:office|schemas\\.microsoft\\.com/office|adobe:ns:meta)");

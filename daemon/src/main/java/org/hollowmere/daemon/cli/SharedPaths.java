@@ -91,12 +91,12 @@ record SharedPaths(List<Found> files, List<Finding> namesLeftOut) {
         }
 
         @Override
-        public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
-            if (folder.equals(top)) return FileVisitResult.CONTINUE;
+        public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) throws IOException {
+            if (folder.equals(top)) return noteList(folder);
             if (isInHiddenFolder(folder)) return nextInHiddenFolder();
             noteMark(folder);
-            if (HiddenMembers.includes(pathOf(folder) + "/", marked)) leaveOut(folder, "hidden");
-            return FileVisitResult.CONTINUE;
+            if (HiddenMembers.includes(pathOf(folder) + "/", marked)) return leaveOut(folder, "hidden");
+            return noteList(folder);
         }
 
         @Override
@@ -148,6 +148,13 @@ record SharedPaths(List<Found> files, List<Finding> namesLeftOut) {
                 if (HiddenMembers.includes(pathOf(file), marked)) return new byte[0];
                 throw e;
             }
+        }
+
+        private FileVisitResult noteList(Path folder) throws IOException {
+            Path list = folder.resolve(HiddenMembers.LIST);
+            if (Files.isRegularFile(list))
+                marked.addAll(HiddenMembers.listedIn(folder.equals(top) ? "" : pathOf(folder) + "/", search(list)));
+            return FileVisitResult.CONTINUE;
         }
 
         private void noteMark(Path entry) {

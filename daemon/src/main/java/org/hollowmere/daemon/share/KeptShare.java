@@ -98,7 +98,10 @@ public final class KeptShare {
         try (Stream<Path> all = Files.list(shares)) {
             for (Path other : all.toList()) {
                 if (!Files.exists(other.resolve(SECRET))) continue;
-                if (other.equals(folder) || sourcesIn(other).stream().anyMatch(sources::contains)) found.add(other);
+                // One that has no list, as b664abbb left them, may have any file.
+                List<String> listed = sourcesIn(other);
+                if (other.equals(folder) || listed.isEmpty() || listed.stream().anyMatch(sources::contains))
+                    found.add(other);
             }
         }
         return found;

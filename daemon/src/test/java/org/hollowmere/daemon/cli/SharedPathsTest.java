@@ -43,6 +43,16 @@ class SharedPathsTest {
     }
 
     @Test
+    void soIsWhatAFolderListsAsHidden() throws Exception {
+        for (String name : List.of("memo.txt", "mine/a.txt", "inner/memo.txt", "inner/diary.txt"))
+            write("case/" + name, "");
+        write("case/.hidden", "mine\n");
+        write("case/inner/.hidden", "diary.txt\n");
+
+        assertThat(namesBelow("case")).containsExactly("case/inner/memo.txt", "case/memo.txt");
+    }
+
+    @Test
     void whatIsNamedIsSentEvenIfItIsHidden() throws Exception {
         write(".evidence/memo.txt", "The fee");
         write(".profile", "A line");

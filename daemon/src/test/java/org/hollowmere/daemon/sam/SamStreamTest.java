@@ -38,14 +38,15 @@ class SamStreamTest {
     }
 
     @Test
-    void manyClientsThatWriteMuchEarlyAreAllServed() throws IOException {
+    void manyClientsThatWriteMuchEarlyAreAllServed() throws Exception {
         assertThat(sam.hello()
                         .ask("STREAM FORWARD ID=bob SILENT=true PORT="
                                 + bench.server().port()))
                 .isEqualTo(OK);
         var callers = new ArrayList<TcpApp>();
         for (int i = 0; i < 120; i++) callers.add(sam.hello());
-        for (TcpApp caller : callers) caller.write(connect(bob) + "\n" + "x".repeat(50_000));
+        for (TcpApp caller : callers)
+            caller.write("STREAM CONNECT ID=alice DESTINATION=" + nameOf(bob) + "\n" + "x".repeat(50_000));
 
         for (TcpApp caller : callers) assertThat(caller.readLine()).isEqualTo(OK);
     }
@@ -63,9 +64,7 @@ class SamStreamTest {
 
     @Test
     void aNameThatTheClientComputedCanBeConnectedToAndLookedUp() throws Exception {
-        byte[] blob =
-                Base64.getDecoder().decode(bob.destination().replace('-', '+').replace('~', '/'));
-        String name = Base32.encode(MessageDigest.getInstance("SHA-256").digest(blob)) + ".b32.i2p";
+        String name = nameOf(bob);
         assertThat(field(sam.hello().ask("NAMING LOOKUP NAME=" + name), "VALUE"))
                 .isEqualTo(bob.destination());
         assertThat(alice.control().ask("NAMING LOOKUP NAME=" + "a".repeat(52) + ".b32.i2p"))
@@ -208,5 +207,11 @@ class SamStreamTest {
 
     private static String connect(SamClient.Created to) {
         return "STREAM CONNECT ID=alice DESTINATION=" + to.destination();
+    }
+
+    private static String nameOf(SamClient.Created session) throws Exception {
+        byte[] blob = Base64.getDecoder()
+                .decode(session.destination().replace('-', '+').replace('~', '/'));
+        return Base32.encode(MessageDigest.getInstance("SHA-256").digest(blob)) + ".b32.i2p";
     }
 }

@@ -267,7 +267,7 @@ class ShareTest {
         linkOf(false);
         assertThat(secret).hasBinaryContent(new byte[32]);
         Files.delete(secret.resolveSibling("sources"));
-        assertThat(kept(List.of(file), file).giveUpEarlier()).isOne();
+        assertThat(kept(List.of(root), file).giveUpEarlier()).isOne();
         assertThat(secret).doesNotExist();
     }
 

@@ -47,8 +47,15 @@ public final class NetworkFiles {
 
     /** The one that came with the program. */
     public static Optional<NetworkFile> packaged() throws Problem {
-        Path file = Path.of(System.getProperty("hollowmere.home", "."), "network");
-        return Files.isRegularFile(file) ? Optional.of(read(file)) : Optional.empty();
+        return isPackaged() ? Optional.of(read(packagedPath())) : Optional.empty();
+    }
+
+    public static boolean isPackaged() {
+        return Files.isRegularFile(packagedPath());
+    }
+
+    private static Path packagedPath() {
+        return Path.of(System.getProperty("hollowmere.home", "."), "network");
     }
 
     /**
