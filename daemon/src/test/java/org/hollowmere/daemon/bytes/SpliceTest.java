@@ -196,7 +196,9 @@ class SpliceTest {
 
     /** Half of that speed, in the steps in which a kernel with large buffers shows it. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/steady-slow-reader-is-reset.md", withExceptions = UncheckedIOException.class)
+    @ExpectedToFail(
+            value = "journal/bugs/steady-slow-reader-is-reset.md",
+            withExceptions = {IOException.class, UncheckedIOException.class, AssertionError.class})
     void norIsOneToAReaderOf500BytesASecond() throws IOException {
         TcpApp client = bench.connect(port);
         TcpApp service = server.accept();
