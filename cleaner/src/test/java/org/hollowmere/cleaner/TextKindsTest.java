@@ -30,6 +30,7 @@ class TextKindsTest {
                 "<meta><sum>4000</sum><tax>12</tax></meta>",
                 "<?xml version='1.0'?><meta name='fees'><d:sum>4000</d:sum><d:tax>12</d:tax></meta>",
                 "<?php pay(4000); ?>\n<!DOCTYPE html><p>Paid",
+                "<!DOCTYPE html><p>Paid <?php pay(4000); ?>",
                 "<a> Pay them.\n<b> No.\n",
                 "<h2>Memo</h2><p hidden>Novak</p>",
                 "<!-- saved -->\n<Project><Author>Novak</Author></Project>",

@@ -104,7 +104,14 @@ class ZipNamesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Дело\\.notes.txt", "Иск\\.notes.txt", "Иск\\#Акт.txt#", "Иск\\.vscode\\settings.json"})
+    @ValueSource(
+            strings = {
+                "Дело\\.notes.txt",
+                "Иск\\.notes.txt",
+                "Иск\\.log",
+                "Иск\\#Акт.txt#",
+                "Иск\\.vscode\\settings.json"
+            })
     void anyOtherHiddenFileThereIsLeftOutOrAskedAbout(String name) throws IOException {
         try (Screening screening = screen(zip(Charset.forName("IBM866"), "a.txt", name))) {
             assertThat(unzipped(bytesOf(screening)).equals("Text") || screening.isHeldBack())

@@ -31,6 +31,9 @@ public final class HiddenMembers {
     private static final Pattern HIDDEN_STEP =
             Pattern.compile("(?is)\\.(?!\\.?$).*|(.*%1$s)?(%2$s)(%1$s.*)?".formatted(UNCERTAIN, OF_A_PROGRAM));
 
+    private static final String ENDINGS =
+            "txt|csv|tsv|pdf|rtf|html?|xml|zip|(doc|xls|ppt)x?|od[tspg]|jpe?g|png|gif|tiff?|bmp|mp[34]|wav|mov";
+
     /** No folder is one. In Windows's code pages for East Asia, a folder's last letter may end in the byte of a tilde. */
     private static final Pattern BACKUP =
             Pattern.compile("(?is)(.*[/\\\\])?([^/\\\\]*(?<=\\p{ASCII})~|#[^/\\\\]*#|(~|lu)[^/\\\\]*\\.tmp)");
@@ -64,10 +67,10 @@ public final class HiddenMembers {
                 .toList();
     }
 
-    /** Whether it is hidden if its name is in one code page, and not in another. No dot file is called as an ending is. */
+    /** Whether it is hidden if its name is in one code page, and not in another. A document's ending is no dot file. */
     static boolean mayInclude(String path, Set<String> marked) {
         return includes(
-                ZipNames.ifLettersAreBytes(path.replaceFirst(UNCERTAIN + "(?=\\.\\p{Alnum}{1,5}$)", "_")), marked);
+                ZipNames.ifLettersAreBytes(path.replaceFirst(UNCERTAIN + "(?=\\.(?i:" + ENDINGS + ")$)", "_")), marked);
     }
 
     /** Whom a member's folders name, and its content if it is hidden. What is sent is searched for them. */

@@ -27,6 +27,9 @@ final class TextFormats {
             + "((?><\\?xml.*?\\?>\\s*+|<!--.*?-->\\s*+)*+<(!DOCTYPE\\s++html|html)[\\s>]"
             + "|(<head>\\s*+)?(<title>[^<]*+</title>\\s*+)?<meta\\s++(charset|http-equiv|name)\\s*+=)");
 
+    /** A template of PHP, ASP or JSP, whose code cleaning would drop. */
+    private static final Pattern SERVERS_CODE = Pattern.compile("<\\?(php|=)|<%");
+
     /**
      * Text that is written for a program: markup; cards and calendars; a printer's job; drawings in DXF, STEP and IFC; and
      * the exchange formats of banks, spreadsheets and family trees.
@@ -63,7 +66,10 @@ final class TextFormats {
         if (text.stripLeading().startsWith("{\\rtf")) return new Format(Family.OTHER_DOCUMENT, "rtf");
         if (text.startsWith("%!PS")) return new Format(Family.OTHER_DOCUMENT, "ps");
         if (SVG.matcher(text).lookingAt()) return new Format(Family.SVG, "svg");
-        if (HTML.matcher(text).lookingAt()) return new Format(Family.HTML, "html");
+        if (HTML.matcher(text).lookingAt())
+            return SERVERS_CODE.matcher(text).find()
+                    ? new Format(Family.UNKNOWN, "txt")
+                    : new Format(Family.HTML, "html");
         if (OFFICE_XML.matcher(text).lookingAt()) return new Format(Family.OTHER_DOCUMENT, "xml");
         if (NOT_TEXT.matcher(text).find()) return Format.BINARY;
         return new Format(FOR_A_PROGRAM.matcher(text).lookingAt() ? Family.UNKNOWN : Family.TEXT, plainEnding(text));
