@@ -7,14 +7,19 @@ Written by `scripts/journal-index`.
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [A busy mailbox with hosts takes minutes to open after a start](busy-mailbox-opens-slowly.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
-- [A damaged JPEG 2000 picture keeps the cleaner busy](damaged-jpeg-2000-hangs-the-cleaner.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [A reader's first mail can wait 10 s for a silent host](first-mail-waits-for-a-silent-host.md)
 - [A floodfill's records linked an unlisted router's IP address to its destination](floodfill-links-address-and-record.md)
+- [After `/forget`, a message that was read is called lost](forgetting-makes-up-a-loss.md)
+- [A long encrypted chat needs free room for its upgrade](full-chat-cannot-be-upgraded.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [A busy address that falls behind is kept behind by its senders' retries](hot-addresses-fall-behind.md)
+- [An idle mailbox loses its hosts if all three are replaced within an hour](idle-mailbox-never-learns-its-new-hosts.md)
+- [A router with no destination never fetches a newer network file](idle-router-never-gets-the-network-file.md)
+- [The upload of a move that is never repeated keeps its token's quota](interrupted-move-keeps-the-quota.md)
+- [A throwaway's keyed request is not answered when it is repeated after its router's restart](keyed-request-is-never-answered.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
 - [Long connections crawl for minutes after a lasting overload](long-connections-crawl-in-overload.md)
@@ -23,8 +28,13 @@ Written by `scripts/journal-index`.
 - [Bursts from several senders to one narrow downlink time out](many-senders-overfill-a-narrow-line.md)
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
+- [A new member of a group writes to someone who has left](newcomer-writes-to-a-leaver.md)
+- [An address on the other side of a long partition is `not_found`](not-found-in-a-partition.md)
+- [One unacknowledged message keeps the records of all later mail](one-unread-message-holds-all-floors.md)
 - [An unlisted router waits for ten minutes if only its far ends are left](only-far-ends-are-left.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
+- [A paused stream misses its peer's restart, and calls the peer full](paused-stream-misses-a-restart.md)
+- [The web page calls a phone "this computer"](phone-is-called-a-computer.md)
 - [A burst on a very narrow line can still lose an accepted message to its deadline](rare-timeouts-on-the-narrowest-lines.md)
 - [Machines that return with many routers are full, and some restarts miss 45 s](returning-machines-stay-full.md)
 - [A hosting range that returns can find the relays full of spare tunnels](returning-range-finds-no-room.md)
@@ -36,10 +46,12 @@ Written by `scripts/journal-index`.
 - [Whoever knows a `.b32.i2p` name can make its lookups time out](squatted-name-leads-nowhere.md)
 - [A large database, very many streams or many stuck readers cause stalls](stalls-under-large-loads.md)
 - [Beside relays that are starved of CPU, builds time out, and one of those relays refuses none](starved-relay-answers-builds-late.md)
+- [An upload to a reader of 500 bytes a second is reset](steady-slow-reader-is-reset.md)
 - [When most relays suddenly become 2 s slower, a few messages time out](sudden-delay-times-out-messages.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A source whose cards may all be far ends has no safe way](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
+- [Two hosts with old disks can have a tip sealed to a journalist who has left](two-old-disks-name-a-removed-journalist.md)
 - [An address whose renewals are lost in an overload is called offline](unrenewed-address-is-not-found.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
@@ -51,7 +63,6 @@ Written by `scripts/journal-index`.
 - [Hosts that know none of the present hosts are believed until one of those reaches them](host-cannot-know-its-successors.md)
 - [A flood from many addresses has a mailbox's keyed messages refused while it lasts](key-flood-from-many-addresses.md)
 - [Promise 4 cannot be kept with under three relays, or with no live address](no-route-at-all.md)
-- [An address on the other side of a long partition is `not_found`](not-found-in-a-partition.md)
 - [A mailbox with one copy loses its mail with its disk](one-copy-is-lost-with-its-disk.md)
 - [A paused virtual machine kept a wrong time for minutes](paused-machine-keeps-wrong-time.md)
 - [Readers can be warned of a loss that did not happen](power-cut-counts-as-a-break.md)
@@ -61,7 +72,6 @@ Written by `scripts/journal-index`.
 - [After a double fault, a superseded machine can split the group without a warning](split-group-gives-no-warning.md)
 - [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
 - [Strangers who pay can fill their part of a drop](strangers-fill-a-drop.md)
-- [With consent, a tip is sealed on one host's word, even to a journalist who has left](tip-sealed-on-one-hosts-word.md)
 - [In an outage, a router with two usable guards often puts every tunnel on one](two-guards-become-one.md)
 - [Some advice has no default that could replace it](what-no-default-can-guard.md)
 - [Whoever has most work or most subnets wins a flood](whoever-pays-most-wins-a-flood.md)
@@ -95,6 +105,7 @@ Written by `scripts/journal-index`.
 - [After a restart a resend took the place of a message that had been shown, and outlived its ack](ack-spares-a-shown-message.md)
 - [An ack under a reader's label was ignored if only another router had shown the message](ack-under-readers-label-is-ignored.md)
 - [The key of an acknowledged message was forgotten while its letter had others left](acked-key-forgotten-after-restart.md)
+- [Acknowledged mail comes again, with no data](acked-mail-comes-again-empty.md)
 - [Mail that was acknowledged at another router was shown from the cache](acked-mail-shown-from-cache.md)
 - [A mail file can keep an acknowledged message's text in its resend](acked-text-stays-in-the-file.md)
 - [After an interrupted move, an acknowledged message's resend was shown with no data](acked-tip-comes-again-empty.md)
@@ -112,15 +123,19 @@ Written by `scripts/journal-index`.
 - [A `.b32.i2p` name was not found while its owner was online](alias-denied.md)
 - [A cleaned animation kept what had been erased from it](animation-keeps-erased-pixels.md)
 - [A desk or host overwrote the journal of another program's transaction](another-programs-journal-overwritten.md)
+- [A mailbox cannot answer late, or far behind in its mail](answer-cannot-be-tried-again.md)
 - [An answer on a stream that the peer had closed timed out, minutes after any fault](answer-on-a-closed-stream-times-out.md)
 - [An answer was shown after its ack, if another router had erased it first](answer-shown-after-its-ack.md)
 - [A flood that the application answers can end a stream without notice](answered-flood-ends-transfers.md)
 - [Every user of the machine could use SOCKS and SAM](any-user-could-use-the-proxy.md)
 - [The audit blamed a router for the time in which it was frozen](audit-counts-frozen-time.md)
 - [The author of a reply did not keep its files, and was told that the hosts had them](author-lacks-own-files.md)
+- [Going back ended a visit without a question](back-ends-the-visit.md)
 - [`tip send` under `timeout` in a script stopped without a word](background-send-stops-unasked.md)
 - [A drop's large backlog is read at only about 60 messages a second](backlog-is-read-slowly.md)
+- [A bot read further ahead than its router could answer](backlog-outruns-the-answers.md)
 - [Peer backups could be aimed at an address that the attacker had left](backup-amplification.md)
+- [A backup could not open a tip that had waited for over 456 days](backup-cannot-open-an-old-tip.md)
 - [A killed backup left a copy of the desk in its folder](backup-copy-left.md)
 - [A backup of the operator's folder said that a revoked token was not](backup-issues-revoked-token.md)
 - [A backup that was made after damage to the desk's keys could not open later tips](backup-lacks-replaced-keys.md)
@@ -136,9 +151,13 @@ Written by `scripts/journal-index`.
 - [A name under a stroke, or in unseen shapes and cells, left without a question](blacked-out-name-goes-unasked.md)
 - [A formula with a link and an empty result held its workbook back](blank-link-formula-is-refused.md)
 - [A blacked-out or whitened name went without a question](blanked-name-goes-unasked.md)
+- [An outage of 3 s at one slot fails its uploads](blink-of-a-slot-fails-its-uploads.md)
 - [Two applications that both pipelined deadlocked](blocked-acks.md)
+- [A bot kept its answers in memory without bound](bot-hoards-answers-without-bound.md)
+- [Two bots could answer each other for ever](bots-answer-each-other-for-ever.md)
 - [A long bridge file lost its proxy without a word](bridge-file-cut-short.md)
 - [A bridge does not answer a Close frame](bridge-ignores-close.md)
+- [With 15 of 16 bridges blocked, a restart took 47 s](bridge-list-is-tried-too-slowly.md)
 - [A bridge's path answered unlike a missing page, and passed the site's rules on addresses](bridge-path-answers-differently.md)
 - [One address could hold all of a bridge's sessions](bridge-quota-escaped-by-moving.md)
 - [TLS tickets linked a device's calls to its bridge](bridge-tls-tickets-link-calls.md)
@@ -149,10 +168,13 @@ Written by `scripts/journal-index`.
 - [A burst of connections to one name was told that the router was not ready](burst-to-a-name-is-not-ready.md)
 - [A router that was a little short of CPU overflowed its modem](bursts-overflow-modem.md)
 - [One gateway could fail first contacts by saying "busy"](busy-gateway-fails-first-contacts.md)
+- [A busy mailbox closed the streams of askers who still waited](busy-mailbox-closes-its-askers-streams.md)
 - [A site whose line was full did not notice a dead visitor](busy-site-misses-a-dead-visitor.md)
 - [Byte streams hung under heavy load and faults](byte-streams-hang-under-faults.md)
 - [A key that had been started could be cancelled](cancel-after-start-lifts-the-guard.md)
 - [Cancelling a key of bac96f4a made its seat look vacant](cancel-forgets-healthy-host.md)
+- [A handler that raised `CancelledError` kept its place for ever](cancelled-handler-hangs-the-bot.md)
+- [A cancelled `on_request` erased mail that no handler had seen](cancelled-on-request-erases-unhandled-mail.md)
 - [A web page's 105 became 10 to the 5th, and the reverse](cancelled-superscript-changes-a-number.md)
 - [After Cancel, a tip that had arrived was called unsent](cancelled-tip-called-unsent.md)
 - [Three lying floodfills captured a router's table for good](captured-table.md)
@@ -167,10 +189,12 @@ Written by `scripts/journal-index`.
 - [A file that was saved again after it was attached arrived cut to its old length](changed-file-is-cut.md)
 - [The chat's history was not encrypted](chat-is-not-encrypted.md)
 - [`chat --json` did not say that a message had been overtaken](chat-json-hides-an-overtaken-message.md)
+- [A chat kept a copy of each cleaned file in memory](chat-keeps-every-cleaned-file.md)
 - [The chat said that the hosts keep a file whose first parts it had erased there](chat-says-hosts-keep-an-erased-file.md)
 - [The chat gave words to people for whom they were not meant](chat-sends-to-the-wrong-people.md)
 - [Two texts changed places in a history](chat-texts-change-places.md)
 - [The checker dated a pause from before the router had stopped](checker-dates-a-pause-early.md)
+- [The checker hid most pairs of address and record, and most false denials](checker-hid-pairs-and-denials.md)
 - [A floodfill could choose a digest, and so escape gossip](chosen-digests.md)
 - [Lengths that junk claimed kept real files from a desk](claimed-lengths.md)
 - [A host that was stopped logged that it could not use its mail](clean-stop-blames-the-disk.md)
@@ -184,6 +208,8 @@ Written by `scripts/journal-index`.
 - [Cleaning a PDF made a name in white letters readable](cleaning-shows-white-letters.md)
 - [When the whole network's time goes back, an address is lost for a minute](clocks-go-back.md)
 - [Routers from one image counted as one, so a repeated ack erased the other's answer](cloned-routers-share-their-labels.md)
+- [Closed destinations stay in a router's memory for ever](closed-destinations-stay-for-ever.md)
+- [A mailbox whose group is closed says nothing while its reader only waits](closed-group-is-silent-at-its-mailbox.md)
 - [The last host of a closed group says that all is well](closed-group-looks-healthy.md)
 - [A waiting frame kept its closed tunnel and link in memory](closed-hops-in-memory.md)
 - [A closed destination could build tunnels for ever](closed-pool-builds.md)
@@ -192,6 +218,7 @@ Written by `scripts/journal-index`.
 - [Turning the optimising compiler on could hand the JVM a dead reference](compiler-gets-a-dead-reference.md)
 - [The console showed four times the line](console-overstates-the-line.md)
 - [Copied AAC kept its encoder's version](copied-aac-keeps-its-data.md)
+- [Files that a host copied took its room for text](copied-files-take-the-room-for-text.md)
 - [After a restore, a discarded message was called received](copied-history-gives-false-receipt.md)
 - [Copies of mail could take the room that acknowledging it needs](copies-take-the-room-for-acks.md)
 - [A copy with another file's author in it was marked "cleaned"](copy-with-a-name-is-marked-cleaned.md)
@@ -207,6 +234,7 @@ Written by `scripts/journal-index`.
 - [A damaged id makes a host erase a letter that is intact](damaged-id-erases-sound-mail.md)
 - [A flipped bit in a mailbox's index made `ack` erase another message, or keep its own](damaged-index-erases-mailbox-mail.md)
 - [A damaged index keeps a mailbox with one copy offline until it is salvaged](damaged-index-stops-a-mailbox.md)
+- [A damaged JPEG 2000 picture keeps the cleaner busy](damaged-jpeg-2000-hangs-the-cleaner.md)
 - [A damaged mailbox came back at a restart, and confirmed mail that it could not show](damaged-mailbox-comes-back.md)
 - [A mailbox's damaged key could be neither imported over nor deleted](damaged-mailbox-key-is-stuck.md)
 - [One flipped bit in SQLite's own structures locked a desk, or hid intact letters](damaged-page-locks-desk.md)
@@ -214,6 +242,7 @@ Written by `scripts/journal-index`.
 - [Damage beside an item, in a host's database, went unnoticed](damaged-rows-unnoticed.md)
 - [A mailbox stayed offline after its damaged spool had been replaced](damaged-spool-is-not-watched.md)
 - [One flipped bit kept a host from listing or from catching up, or erased a sound letter](damaged-tombstone-stops-host.md)
+- [An XML export was rewritten as a web page, and its numbers ran together](data-file-is-taken-for-a-web-page.md)
 - [Without a home, data goes to `./?/.local`](data-goes-to-a-folder-named-question-mark.md)
 - [A datagram was lost, with no fault, if it met the end of its idle stream](datagram-lost-to-idle-close.md)
 - [A datagram was lost, with no fault, if both sides spoke after a silence](datagram-lost-when-peer-leaves-stream.md)
@@ -258,6 +287,7 @@ Written by `scripts/journal-index`.
 - [Mail could be left to a host that may have been removed](doubted-host-takes-over.md)
 - [After a downgrade the hosts erased their roster, and a tip was sealed to a removed journalist alone](downgrade-erases-roster.md)
 - [After a downgrade a mailbox forgot its newest keys, and showed a message twice](downgrade-forgets-keys.md)
+- [A download keeps the same address from uploading](download-starves-uploads.md)
 - [A draft was lost if its page was left while it was being saved](draft-lost-on-leaving.md)
 - [`/file` did not find a file that was dragged onto the terminal](dragged-file-is-not-found.md)
 - [A file that is dragged onto the chat without `/file` has its path sent](dragged-path-is-sent-as-a-text.md)
@@ -265,6 +295,7 @@ Written by `scripts/journal-index`.
 - [A desk command printed a stack trace while another program tidied its temporary files](driver-tidies-temporary-files.md)
 - [After a loss of several letters, a drop's stream was shown out of order](drop-is-reordered-after-a-loss.md)
 - [A resend to a drop was called safe for 30 days, and keys lasted eight](drop-keys-end-before-their-letters.md)
+- [A drop that full hosts could not open is called deleted, also once they have room](drop-of-full-hosts-is-called-deleted.md)
 - [A message to a drop had its outcome 49 s after its machine woke](drop-outcome-late-after-a-suspend.md)
 - [A message to a drop was charged with a suspend that had ended](drop-send-fails-after-a-suspend.md)
 - [Anybody with a drop's address could ask when its owner was online](drop-shows-when-its-owner-is-online.md)
@@ -278,11 +309,16 @@ Written by `scripts/journal-index`.
 - [A card of one visit can see the call of the next](earlier-visit-dates-a-call.md)
 - [A desk restored from a backup made before its first check was not warned of lost mail](early-backup-hides-loss.md)
 - [A network time in 1970 put a floodfill into an endless loop](early-time-loop.md)
+- [The embedding guide's program took an answer for a failure](embedded-example-takes-an-answer-for-a-failure.md)
+- [Hosts whose mail has all been read refuse new mail for good](emptied-hosts-stay-full.md)
+- [A file that long mail has once grown has no room for its index](emptied-mailbox-has-no-room-for-its-index.md)
 - [An unlisted router with an empty disk stayed away if its cards and the lowest third had died](empty-disk-and-dead-holders.md)
 - [A host with an empty disk confirmed a tip together with a removed host](empty-disk-confirms-with-removed-host.md)
+- [A file that was written after it was listed as empty arrived empty](empty-file-hides-its-change.md)
 - [Hosts that have all lost their disks say that they have caught up](empty-hosts-say-caught-up.md)
 - [An empty list in the configuration file kept the router from starting](empty-list-stops-the-router.md)
 - [An empty mailbox moved to a revoked token, and then refused all mail](empty-mailbox-moves-to-revoked-token.md)
+- [The records of acknowledged mail keep an empty mailbox full for good](empty-mailbox-stays-full.md)
 - [A mailbox that started empty in place of a lost file did not tell its reader](empty-mailbox-tells-nobody.md)
 - [An upload through SOCKS or SAM was reset as it ended](end-of-upload-refused.md)
 - [An ended stream answered ahead of all others](ended-stream-flood.md)
@@ -297,12 +333,14 @@ Written by `scripts/journal-index`.
 - [Events came before the reply to `open`](events-before-open.md)
 - [Files that were kept past their date were said to be erased, and were not](expired-files-outlive-their-deletion.md)
 - [A key that could not be deleted made a mailbox confirm a new message and drop it](expired-key-swallows-mail.md)
+- [A chat message expired unread, and nothing said so](expired-message-leaves-no-gap.md)
 - [`publish` blamed the steps of a move for a roster that had expired](expired-roster-blamed-on-its-steps.md)
 - [An erased tip came back under one wrong clock](expired-tip-comes-back.md)
 - [`keys export` in a script writes the key unencrypted, in silence](export-writes-a-bare-key.md)
 - [A fading gradient in a PDF may arrive in another colour](fading-gradient-changes-colour.md)
 - [A backup that failed replaced a damaged key chain, and nobody was told](failed-backup-hides-new-chain.md)
 - [A backup that failed left a copy of the desk](failed-backup-leaves-draft.md)
+- [One failed check erased the key of a tip that was waiting](failed-check-erases-a-waiting-tips-key.md)
 - [A failed `keys export` left an empty file, which blocked the next try](failed-export-blocks-retry.md)
 - [Without hard links, one failed sync left a replaced database in free blocks](failed-mark-leaves-old-database.md)
 - [A reply that failed or was killed left files on the hosts that nobody could delete](failed-reply-leaves-its-files.md)
@@ -336,6 +374,7 @@ Written by `scripts/journal-index`.
 - [A file's name froze the chat](file-name-freezes-the-chat.md)
 - [A file never left a slow line, and held up every later text](file-never-leaves-a-slow-line.md)
 - [Acks that were carried out are answered with an error if a later step fails](finished-acks-are-called-failed.md)
+- [`get` saved everything, and then reported a disk error](finished-share-ends-in-a-disk-error.md)
 - [A crowd of clients that started with a new network filled its few guards, and kept them](first-clients-fill-their-guards.md)
 - [Among few relays, the first message to a restarted destination could fail though it was ready](first-message-meets-the-old-run.md)
 - [A first message was delivered twice if the receiver's time went back and the sender's did not](first-message-twice.md)
@@ -348,10 +387,13 @@ Written by `scripts/journal-index`.
 - [A flood of new streams failed other people's first messages](flood-of-new-streams.md)
 - [A flood through a tunnel can spend its endpoint's share at a floodfill](flood-spends-endpoints-share.md)
 - [Six subnets among fifty set every clock](floodfills-set-every-clock.md)
+- [A folder or a ZIP sent the files that its `.hidden` lists](folder-sends-what-dot-hidden-lists.md)
+- [A bot did not answer a follow-up that came through its drop](follow-up-is-erased-unanswered.md)
 - [Forcing a new host past a wrong clock could hide the loss of two disks](forced-host-hides-loss.md)
 - [A made-up invitation hides a live address from the destination that is given it](forged-invitation.md)
 - [A host could make a desk say that a reply was missing](forged-missing-reply.md)
 - [One hostile host could hide from a source what a removed host and another had lost](forged-takeover.md)
+- [A forgotten contact stayed in the chat's file](forgotten-contact-stays-in-the-file.md)
 - [`publish` dropped a silent host that the others had forgotten](forgotten-host-dropped.md)
 - [A forced spare folder dropped a hiring or a retention, and nobody was told](fork-drops-retention.md)
 - [A cleaned form lost its dates](form-loses-its-dates.md)
@@ -360,12 +402,16 @@ Written by `scripts/journal-index`.
 - [A floodfill whose line had narrowed dropped forwarded lookups without a word](forwarded-lookups-are-dropped.md)
 - [`mail-hosts found` from a backup hid the loss of all mail](found-again-hides-lost-mail.md)
 - [Founding mail hosts in a network that had just started failed, with advice to wait an hour](founding-finds-no-safe-way.md)
+- [A server's dead session kept it out of a full bridge](full-bridge-keeps-a-ghost.md)
+- [A chat whose mail had filled its disk could erase nothing](full-chat-cannot-erase-anything.md)
 - [On a full disk, a mailbox could not delete many short messages at once](full-disk-cannot-delete-short-mail.md)
 - [A mailbox that had once filled its disk refused all mail when its keys expired](full-disk-cannot-expire-keys.md)
 - [A token that a full disk had refused was never saved](full-disk-forgets-a-hosted-mailbox.md)
 - [Acknowledged mail came again while the hosts could write nothing](full-disk-hides-a-tombstone.md)
+- [Mail that has filled a disk cannot be read, since its index has no room](full-disk-locks-mail-in.md)
 - [While other files fill two hosts' disks, the chat shows no mail behind a file](full-disks-hold-back-keyed-mail.md)
 - [Full hosts refused the release that would have made room](full-disks-refuse-the-release.md)
+- [A group's founder could not forget anyone on a full disk](full-founder-cannot-forget.md)
 - [When a peer's gateways were full, messages timed out and were not refused](full-gateways-time-out.md)
 - [A full host never copied a removal, and went on admitting that journalist](full-host-misses-a-removal.md)
 - [A full host that had restarted kept expired mail, and so never caught up](full-host-never-expires.md)
@@ -373,12 +419,16 @@ Written by `scripts/journal-index`.
 - [A host that was full when a tip was fetched kept it for good](full-host-never-hears-of-a-fetch.md)
 - [A full host vouched for mail that it had no room for](full-host-takes-over.md)
 - [At hosts that mail had filled, the chat showed nothing](full-hosts-jam-the-chat.md)
+- [Hosts with unequal full disks stay closed after a restart](full-hosts-never-open-again.md)
+- [Full hosts refuse all mail, and report no trouble](full-hosts-report-no-trouble.md)
 - [Hosts that could not write could not be read](full-hosts-unread.md)
 - [A peer list that was dated in the future never expired](future-peer-list.md)
 - [Fuzzing started from one input of each corpus](fuzzing-started-from-one-input.md)
 - [The chat did not tell of a lost message if the next post was discarded](gap-is-dropped-with-its-post.md)
 - [A gap was not told if only a repeat followed it](gap-is-lost-behind-a-repeat.md)
 - [Garbage filled the larger heap](garbage-fills-heap.md)
+- [`get` gave up at once if the sender paused during a long list](get-gives-up-during-a-long-list.md)
+- [`get` refused a disk that reports no size](get-refuses-a-ram-disk.md)
 - [A grey JPEG kept its colour profile](grey-jpeg-keeps-its-profile.md)
 - [A grey scan with an RGB profile arrived garbled](grey-scan-arrives-garbled.md)
 - [A flood's heavy streams outlived honest ones that had grown a little](growth-ends-light-streams.md)
@@ -388,11 +438,14 @@ Written by `scripts/journal-index`.
 - [A desk showed a guessed order of tips as though it were known](guessed-order-shown-as-known.md)
 - [The guide's steps for moving three hosts needed six](guide-exceeds-host-limit.md)
 - [Guides and packages did not do what they said](guides-and-packages.md)
+- [The guide's chat bot hung under a backlog, and lost what lay in its pipes](guides-bot-deadlocks.md)
 - [Half of a recording passed for a whole one](half-a-recording-passes.md)
 - [A SAM client that shut its output and read late lost commands](half-closed-sam-client-loses-replies.md)
 - [One visitor could close a site, and a site could hold its visitor](half-closed-streams.md)
 - [A half-closed upload to a slow but steady reader was reset after five minutes](half-closed-upload-reset.md)
 - [A mailbox that looked at its backup while that was being copied stayed offline](half-copied-mailbox-stays-offline.md)
+- [An unfinished file was a new message in every run](half-expired-file-is-new-at-every-start.md)
+- [A file whose start had expired kept the mail behind it at the hosts](half-expired-file-jams-the-drop.md)
 - [Mail that full hosts kept from a refused move can come again at another router](half-moved-mail-comes-again.md)
 - [Handshakes had bounds for each destination, and none for the router](handshake-memory.md)
 - [An application that died under back-pressure kept its name](hang-up-under-back-pressure.md)
@@ -400,12 +453,14 @@ Written by `scripts/journal-index`.
 - [Refusals and junk drove a router to new guards](herding-to-new-guards.md)
 - [Three seconds without a line failed uploads to healthy slots](hiccup-fails-uploads-to-slots.md)
 - [Hidden content and unknown files left after a note, or none](hidden-content-leaves-unasked.md)
+- [One .DS_Store stopped the share of its folder](hidden-file-blocks-a-share.md)
 - [A source was told that a present journalist is not one](hidden-hiring-passes-for-a-removal.md)
 - [A hidden router that listened on one address kept the well-known port](hidden-router-on-the-known-port.md)
 - [Slow messages kept long ones out](hoarded-receive-memory.md)
 - [Among a dozen relays, a holder of backups was also a far end](holder-as-far-end-among-few.md)
 - [The holders of a router's backups were the far ends of its tunnels](holder-as-far-end.md)
 - [A holder of backups that became a guard was counted twice](holder-counted-twice.md)
+- [A relay behind a NAT without a hairpin cannot reach itself](home-relay-cannot-reach-itself.md)
 - [A conflict over a host hid that a removal had missed a journalist](host-conflict-hides-failed-removal.md)
 - [One failed look at a file made a host disown it for good](host-disowns-intact-file.md)
 - [A new host's key could put a removal into effect before the mail was copied](host-key-gives-roster-away.md)
@@ -424,9 +479,11 @@ Written by `scripts/journal-index`.
 - [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
 - [Imported keys that were lost before their first use were silently replaced](imported-key-lost-unnoticed.md)
 - [An imported revocation was ignored by a machine that had renewed that reader's invitation](imported-revocation-is-ignored.md)
+- [The index's file keeps the disk after its mail has been read](index-keeps-the-disk-after-its-mail.md)
 - [`newsroom init` overwrote a folder whose root key was kept elsewhere](init-overwrites-newsroom.md)
 - [Interrupting one thread closed the Java client for all](interrupt-closes-client.md)
 - [An interrupt left copies of deleted records in a journal](interrupt-stops-erasure.md)
+- [An interrupted `close` freed the folder while the embedded router still ran](interrupted-close-leaves-the-router-running.md)
 - [A move that was resumed lost keyed mail to its resends](interrupted-move-erases-unacked-mail.md)
 - [A client with only IPv6 was ready, and could not send](ipv6-client-false-ready.md)
 - [Of two recordings that were joined end to end, the second kept its tags or lost its sharpness](joined-recordings-change.md)
@@ -438,17 +495,23 @@ Written by `scripts/journal-index`.
 - [A kept reply was sent after a colleague who could open it had been removed](kept-reply-for-removed-colleague.md)
 - [A key that came both by address and by drop lasted only eight days](key-through-drop-lasts-eight-days.md)
 - [A PDF whose link has two borders can lose a cover when it is cleaned](key-with-two-values-loses-a-cover.md)
+- [A throwaway's keyed resend was stored twice after its router restarted](keyed-resend-is-stored-twice.md)
 - [`keys delete` promised to keep mail, and lost what hosts had](keys-delete-loses-hosted-mail.md)
 - [`keys delete` zeroed linked copies of the key](keys-delete-zeroes-links.md)
 - [An empty mailbox refused all mail, because old keys filled its quota](keys-fill-the-mailbox.md)
 - [One sender's keys could shut out everybody's keyed messages for eight days](keys-shut-out-keyed-mail.md)
 - [A kill right after a salvage left the old database in free blocks](kill-leaves-replaced-database.md)
 - [A backup that was killed left a copy of the desk, and nobody was told](killed-backup-leaves-draft.md)
+- [With `--allow-hidden`, a failed cleaning made `share` send the original](killed-cleaner-sends-the-original.md)
 - [Without hard links, a kill right after a salvage left the old database in free blocks](killed-salvage-without-links.md)
+- [A share that was killed at its last byte could never end](killed-share-never-ends.md)
 - [An answer that another router stores changes its label on the reader's next connection](label-changes-between-connections.md)
 - [A stream changes its label within one connection, and an ack covers what had the other](label-changes-within-a-connection.md)
 - [An acknowledged answer comes again if another router uses its label in the same moment](label-reused-during-its-ack.md)
+- [A label that is used again loses its answer](label-used-again-loses-answer.md)
+- [Choosing a language emptied the form](language-empties-the-form.md)
 - [A call that had been held back was sent when a dead relay's ban lapsed](lapsed-ban-frees-a-call.md)
+- [A large file locked the form for minutes](large-file-locks-the-form.md)
 - [A large mailbox with one copy refused mail until its file had been checked](large-file-refuses-mail-at-its-start.md)
 - [A host with very many letters can take more than 45 s to come back](large-host-starts-late.md)
 - [A large mailbox can take more than 45 s to come back](large-mailbox-starts-late.md)
@@ -456,6 +519,7 @@ Written by `scripts/journal-index`.
 - [Under a lasting overload, messages timed out and were not refused](lasting-overload.md)
 - [A late ack at one router erased the next answer of another router's reader](late-ack-erases-twins-next-answer.md)
 - [An ack that comes after a letter has expired leaves its resend to be shown](late-ack-leaves-a-resend.md)
+- [A mailbox bot's late answer never came](late-answer-never-comes.md)
 - [After a stalled sync on a full disk, a mailbox refused all mail](late-batch-blocks-a-full-disk.md)
 - [A mailbox kept a message that it had stored too late, if it was killed before the undo](late-batch-outlives-a-crash.md)
 - [A mailbox showed a message that it had stored too late, if the undo failed](late-batch-outlives-an-error.md)
@@ -466,31 +530,41 @@ Written by `scripts/journal-index`.
 - [A reader that acknowledged late or in batches had its stream fail](late-or-batched-acks-fail.md)
 - [A removal that is published late can hide a loss on a host that a spare folder added](late-published-removal-hides-a-loss.md)
 - [A thread that was starred after the question was erased](late-star.md)
+- [After a refusal, a library's later message overtook earlier ones](later-message-overtakes-earlier-ones.md)
 - [A tip that was sent between two lost disks hid from its source that earlier mail was lost](later-tip-hides-loss.md)
 - [After a break, a second machine with a host's key ousted the first, and never served](later-twin-never-serves.md)
 - [An address's leases show when it begins to receive a transfer](leases-date-a-transfer.md)
 - [The leases of an address on a relay show when it receives a transfer](leases-show-a-transfer.md)
 - [Someone who had left a group went on getting its messages](leaver-stays-in-the-group.md)
 - [`publish` removed a running host before its mail had been copied](leaving-host-not-copied.md)
+- [A pasted ledger was refused for having a phrase in it](ledger-is-taken-for-a-phrase.md)
+- [A source who left the tab before "Sent" doubled their tip](left-tab-doubles-a-tip.md)
 - [A few stories of hosted mail show an acknowledged message again](letter-comes-again-at-full-hosts.md)
 - [A hostile host beside a full one hides a drop's confirmed letter](liar-and-full-host-hide-a-letter.md)
 - [A desk dated a break wrongly, after a liar had delayed its warning](liar-delays-a-warning.md)
 - [A hostile host, a silent one and an old ack can lose a keyed message that was sent twice](liar-splits-an-election.md)
 - [One hostile host can have a `stored` message made void](liar-voids-stored-mail.md)
+- [The libraries published a mailbox that was to be reached only by its drop](libraries-publish-a-drop-only-mailbox.md)
 - [Tunnels were replaced just as our own line came back](line-returns-tunnels-replaced.md)
 - [A router whose round trips took over 2.4 s could not join](line-too-slow-to-join.md)
+- [A folder that was shared through a link was sent under its real name](linked-folder-gives-its-real-name.md)
 - [A sum that used a name for another file's cell arrived as #NAME?](linked-name-becomes-an-error.md)
 - [`listen --mailbox` said that a sender would get no receipt, who had one](listen-misreports-refused-ack.md)
 - [A live drop is called `not_found` on the word of an empty host](live-drop-called-not-found.md)
 - [Honest applications, within every limit, exhausted the router's heap](local-buffers.md)
 - [Without a UTF-8 locale, texts were destroyed and passphrases lost their secret](locale.md)
 - [`localhost` meant only 127.0.0.1, and SAM refused good clients](localhost-was-only-ipv4.md)
+- [Two locked chats showed who had written to whom](locked-histories-name-each-other.md)
 - [A short lock on the mail file ended a reader that was connecting](locked-mail-ends-its-reader.md)
+- [After a logout, a relay could start beside a hidden router](logout-deletes-the-machine-lock.md)
 - [A host whose disk named only itself was believed at once, and yet said that it had not caught up](lone-host.md)
 - [A failed letter that only one host had room for can come again after its ack](lone-letter-escapes-its-ack.md)
+- [A long list of files never crossed a slow line](long-list-never-crosses-a-slow-line.md)
 - [A stream with much to send timed out while new ones got through](long-message-lags-new-streams.md)
 - [Shorter messages could keep a long one waiting until it was refused](long-message-passed-for-ever.md)
+- [Long names lost their dates, and neither end was told](long-names-lose-their-middle.md)
 - [Opening a stranger's long thread ended the desk's program](long-thread.md)
+- [A transfer that lasts over a minute loses its peer's limits](long-transfer-loses-its-limits.md)
 - [On a narrow line, the longest messages fail beside a flow of shorter ones](longest-messages-lose-to-shorter.md)
 - [A `lookup` can get `timeout` a moment after it was asked](lookup-times-out-early.md)
 - [A peer could use up a destination's lookups](lookups-used-up.md)
@@ -500,10 +574,12 @@ Written by `scripts/journal-index`.
 - [Lost files, and a source's full disk, were blamed on the hosts being down](lost-files-misreported.md)
 - [A site whose key file was missing silently got a new address](lost-key-new-address.md)
 - [One lost packet ended a busy tunnel](lost-lease-ends-tunnel.md)
+- [A source was told that their last message had arrived, when it had not](lost-tip-is-said-to-have-arrived.md)
 - [A busy mail host that is short of CPU takes minutes to catch up](mail-host-catches-up-slowly.md)
 - [In a small network, `mail-hosts found` and `status` found no safe way for minutes](mail-hosts-finds-no-safe-way.md)
 - [A mailbox lost confirmed mail that was only in SQLite's log](mail-in-the-log.md)
 - [A large mailbox exhausted the heap of a Java reader](mailbox-backlog.md)
+- [A mailbox's index reaches /var/tmp unencrypted](mailbox-index-reaches-var-tmp.md)
 - [A wrong wall clock made a mailbox store a key twice](mailbox-key-clock.md)
 - [An `ack` under a reused label could delete another stream's mail](mailbox-label-reused.md)
 - [A mailbox lost its place at a restart](mailbox-loses-its-place.md)
@@ -513,6 +589,7 @@ Written by `scripts/journal-index`.
 - [A mailbox wrote onto a damaged page, and a damaged key let a message in twice](mailbox-writes-on-damage.md)
 - [Another program's `VACUUM` or `ANALYZE` was taken for damage](maintenance-taken-for-damage.md)
 - [A PDF that is malformed on purpose could lose a cover when it is cleaned](malformed-pdf-hides-a-cover.md)
+- [A router with 700 addresses starves itself, and does not come back after an outage](many-addresses-never-come-back.md)
 - [One address took a router's line with many links](many-links-take-the-line.md)
 - [One machine gave one router a floodfill that nobody else used](marked-floodfill.md)
 - [One floodfill tied a source's address to the newsroom](marked-relay.md)
@@ -522,7 +599,9 @@ Written by `scripts/journal-index`.
 - [A message to a drop and its resend could each be erased as a repeat of the other](message-and-resend-erase-each-other.md)
 - [After a mistyped invitation the page forgot the bridge, and connected directly](mistyped-invitation-drops-the-bridge.md)
 - [A session init could name two prekeys](mixed-prekey-ids.md)
+- [A move to hosts drops the gap that a salvage has left](move-drops-a-gap.md)
 - [Another router's compaction could erase old mail as it moved](move-falls-below-the-floor.md)
+- [A file of very short messages cannot move to hosts](move-of-short-messages-fails.md)
 - [A move never published if a new host was given up late](move-stuck-on-a-given-up-host.md)
 - [A router that was running did not load the keys that a move brought](moved-keys-are-not-loaded.md)
 - [Mail that was moved to hosts could be shown after later mail](moved-mail-shown-last.md)
@@ -532,6 +611,10 @@ Written by `scripts/journal-index`.
 - [On a line of 128 kbit/s, downloads that run together are reset](narrow-line-resets-parallel-downloads.md)
 - [A relay that has not measured its line accepted more tunnels than it carries](narrow-relays-accept-too-many-tunnels.md)
 - [Sources were refused for no good reason, and a desk for good](needless-refusals.md)
+- [A new host charges a drop's letters to nobody, so a revoked token cannot read them](new-hosts-lock-a-revoked-drop.md)
+- [Replacing a keeper lowered the threshold](new-keeper-lowers-the-threshold.md)
+- [`share --new-link` printed a new link, and left the old one working](new-link-leaves-the-old-one.md)
+- [`--new-link` spared a share of b664abbb that had named its files otherwise](new-link-spares-an-older-share.md)
 - [A host's new machine said that it had caught up while the old one still confirmed tips](new-machine-catches-up-too-soon.md)
 - [A host's new machine stopped waiting after 20 s, though its peer still called the old one](new-machine-catches-up-unread.md)
 - [The steps for a host's new machine gave up the last copy](new-machine-gives-up-last-copy.md)
@@ -543,14 +626,18 @@ Written by `scripts/journal-index`.
 - [One address could push newcomers out of a full table of links](newcomers-evicted-first.md)
 - [A sender was sent to a dead run, though a floodfill had answered with the new one](newer-record-thrown-away.md)
 - [The newest reply was shown before older ones](newest-reply-shown-first.md)
+- [The newsroom's guide had its hosts set the package's network file aside](newsroom-guide-drops-the-network-file.md)
 - [Nine of 20,000 stories of hosted mail failed, one by a loss](nine-mail-stories-fail.md)
 - [A router that found no majority for the time waited an hour](no-majority-for-an-hour.md)
 - [A message got no outcome if its mailbox's `open` failed](no-outcome-after-failed-open.md)
+- [A Node mailbox stopped after 4 MiB if it made a request during a restart](node-mailbox-stops-after-a-restart.md)
 - [Addresses were called offline for a minute after their partition had healed](not-found-after-a-partition.md)
+- [One `not_found` erased a stored question unanswered](not-found-erases-a-question.md)
 - [On starved cores, an address that was online was `not_found`](not-found-on-starved-cores.md)
 - [A removed desk's note of a backup could erase the desk that stays](note-of-backup-erases-a-desk.md)
 - [One peer's notices stopped the proof of work for all others](notices-starve-other-work.md)
 - [The comparison with LibreOffice failed on a busy machine](office-check-counts-pages-too-early.md)
+- [An Office file from the web page arrived as a ZIP](office-file-arrives-as-zip.md)
 - [Writing to thousands of offline addresses failed the messages to online ones](offline-addresses-starve-live-ones.md)
 - [An old ack erased a later stream with its label, at the router where that was opened](old-ack-names-a-reused-label.md)
 - [An old disk can bring back a deleted tip after its date](old-disk-revives-an-expired-tip.md)
@@ -560,7 +647,10 @@ Written by `scripts/journal-index`.
 - [A backup of the folder could not oust a seized host](old-folder-keeps-seized-host.md)
 - [An old copy of the operator's folder replaced a host without copying from it](old-folder-leaves-holder-uncopied.md)
 - [The old program ran an upgraded host as an empty one](old-host-accepts-converted-store.md)
+- [Hosts of an earlier release pass for a revoked token](old-hosts-pass-for-a-revocation.md)
+- [Old questions blocked a mailbox's bot, and late answers never came](old-questions-block-a-mailbox-bot.md)
 - [A router's start put the drop back under its old token](old-router-rebinds-the-drop.md)
+- [An earlier release opens an upgraded mail file, and shows acknowledged mail empty](old-router-shows-acknowledged-mail-empty.md)
 - [An old spare folder that shortens the retention could hide mail early](old-spare-shortens-retention.md)
 - [An old copy of a newsroom's folder could not oust a seized host](old-stick-keeps-seized-newsroom-host.md)
 - [An old copy of a newsroom's folder gave a removed host its seat back](old-stick-reseats-removed-host.md)
@@ -568,9 +658,11 @@ Written by `scripts/journal-index`.
 - [Newsroom files of an older version were called damaged](older-files-called-damaged.md)
 - [One address could take a router's thread, its cookies or a floodfill's requests](one-address-spends-shared-work.md)
 - [One contact card chose a newcomer's floodfills](one-contact-card.md)
+- [A one-copy mailbox cannot acknowledge on a disk that other files have filled](one-copy-cannot-acknowledge-on-a-filled-disk.md)
 - [One message that could not be stored ended every wait for mail](one-dead-contact-ends-every-wait.md)
 - [With one host down, a stream whose start had been compacted hid all mail](one-dead-host-hides-all-mail.md)
 - [While one host is down, restarts or a new host leave a newsroom closed](one-dead-host-stops-reading.md)
+- [One dead peer held up a library's messages to all others](one-dead-peer-stalls-a-library.md)
 - [One hostile host of three could keep every letter at one copy](one-host-spoils-the-count.md)
 - [Home relays fill up while a range of servers stands idle](one-hosting-range.md)
 - [A failed message that one mail host has kept can appear later](one-hosts-copy-appears-later.md)
@@ -612,6 +704,7 @@ Written by `scripts/journal-index`.
 - [One failed read put zeros in a backup, in place of a sound chunk](passing-read-error-zeroes-a-backup.md)
 - [A paste that chose a recipient in its second line went to the last choice](paste-goes-to-the-last-choice.md)
 - [Input as people paste and save it was refused, without the cause](pasted-input-refused.md)
+- [The link that a newsroom publishes was refused as an invitation](pasted-link-is-refused.md)
 - [A reader that paused lost the end of its answer](paused-reader-loses-the-end.md)
 - [A cleaned PDF could show a name that its source had covered](pdf-drawn-as-it-prints.md)
 - [A PDF form's ticked box arrived blank, and its password in the clear](pdf-form-loses-its-ticks.md)
@@ -647,6 +740,7 @@ Written by `scripts/journal-index`.
 - [A server that was found reachable again did not register again](reachable-again-but-unlisted.md)
 - [A message that had been read stayed "stored"](read-message-is-never-received.md)
 - [A reader that connected during a restore made a mailbox lose confirmed mail](reader-spoils-a-restore.md)
+- [Reading short keyed mail uses up the room that full hosts have kept for it](reading-fills-the-full-hosts.md)
 - [On real processes an outage's p99 was ten times the floor](real-outage-is-slow.md)
 - [A receipt could precede the erasure that it stands for](receipt-before-erasure.md)
 - [A message that a block had discarded was called received](received-though-discarded.md)
@@ -665,6 +759,7 @@ Written by `scripts/journal-index`.
 - [systemd restarts a bridge whose settings were refused](refused-bridge-is-restarted.md)
 - [A host said that it had caught up while it lacked a file](refused-chunk.md)
 - [A reader that came during a refused deletion was not shown the oldest mail](refused-delete-hides-mail.md)
+- [A file that was too large was left out without its name](refused-file-is-not-named.md)
 - [Mail that a refused move had copied came back after its mailbox was deleted](refused-move-leaves-mail-at-hosts.md)
 - [The step that upgraders were told to take could lock their mail away](refused-move-locks-mailbox.md)
 - [A move that the hosts refused left the mailbox offline](refused-move-strands-mailbox.md)
@@ -679,6 +774,7 @@ Written by `scripts/journal-index`.
 - [One machine found the relay that hosted a known address, at its next restart](relay-restart-unmasks.md)
 - [After a release, sources of bac96f4a saw no later removal](release-hides-removals-from-old-sources.md)
 - [A page wiped typed text by reloading itself after a pause of its program](reload-wipes-typed-text.md)
+- [A cleaning that failed was reported as a changed file](remade-copy-is-called-changed.md)
 - [A removal from an old folder succeeded, and the journalist went on reading](removal-misses-a-new-key.md)
 - [Removing a journalist stranded the tips that only their desk could open](removal-strands-tips.md)
 - [A host that had just been removed counted as a second copy](removed-host-is-a-second-copy.md)
@@ -704,6 +800,7 @@ Written by `scripts/journal-index`.
 - [A reply took the number of a colleague's confirmed one, though two hosts answered by then](reply-is-numbered-on-one-hosts-word.md)
 - [A reply was shown before a colleague's earlier one, which the source had answered and deleted](reply-precedes-a-deleted-one.md)
 - [A reply that was sent was reported as failed](reply-reported-as-failed.md)
+- [Python's `request` erased an answer that came with its timeout](request-erases-an-answer-at-its-timeout.md)
 - [A page that lacked a parcel hid earlier runs' mail until the next connection](reread-page-skips-earlier-mail.md)
 - [The resend of a message that the hosts had lost was confirmed, and not stored](resend-after-a-loss-is-swallowed.md)
 - [A resend to a drop was erased, and its original expired first](resend-expires-before-its-until.md)
@@ -714,8 +811,10 @@ Written by `scripts/journal-index`.
 - [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
 - [After a restart, a resend of unread mail filled the mailbox](restart-and-resend-fill-the-mailbox.md)
 - [A hidden router could draw a new guard as it restarted, though all four of its own answered](restart-draws-a-guard.md)
+- [A client that restarts gets no long answers, while those for its earlier run are stuck](restarted-client-gets-no-answers.md)
 - [A restore into the old folder was corrupted by the old journal](restore-beside-a-journal.md)
 - [An upload resumed on a later visit only if every host answered](resume-needs-every-host.md)
+- [A `get` that was resumed after an upgrade saved a stump as a whole file](resumed-get-saves-a-stump.md)
 - [A tip that was sent again after a kill did not become the last word](resumed-tip-not-last-word.md)
 - [On a congested line, retries for peers that are away get streams to others refused](retries-crowd-out-new-streams.md)
 - [After a start without a line, the next try was refused](retry-refused-after-no-line.md)
@@ -726,15 +825,21 @@ Written by `scripts/journal-index`.
 - [Under a revoked token, a keyed backlog could not be acknowledged](revoked-backlog-cannot-be-emptied.md)
 - [A revoked token's drop could not be acknowledged to its end](revoked-drop-cannot-be-acked.md)
 - [A revoked token's drop could not be emptied](revoked-drop-cannot-be-emptied.md)
+- [A mailbox with many keys and a revoked token cannot be upgraded](revoked-mailbox-cannot-be-upgraded.md)
 - [A rewritten file looked like the original at the desk](rewritten-file-looks-like-the-original.md)
 - [A desk says that the order of replies is unknown after the source has deleted one](right-order-called-unknown.md)
 - [A mailbox that was restored from a backup told nobody](rollback-unnoticed.md)
 - [Commands that hold keys can dump core](routers-can-dump-core.md)
+- [A running router never dialled the cards of a newer edition](running-router-ignores-new-cards.md)
 - [The mail of two runs changed places if the network's time went back](runs-swap-when-time-goes-back.md)
 - [Salvage kept nothing of an earlier release's mail file](salvage-empties-old-mailbox.md)
+- [After a salvage, the next floor takes the gap away](salvage-gap-goes-with-the-next-floor.md)
 - [A host that found damage after a crash kept a batch that may have been late](salvage-keeps-a-late-batch.md)
 - [A salvage took what a sender had put in an index for rows](salvage-reads-forged-rows.md)
 - [An old mail file with a damaged schema was taken for a later version's](salvage-refuses-damaged-schema.md)
+- [After a salvage, acknowledged messages come again as empty ones](salvage-shows-empty-messages.md)
+- [One flipped bit in an ack brings its messages back without their text](salvage-shows-messages-without-their-text.md)
+- [After a salvage, the message behind a lost one has no gap](salvage-shows-no-gap.md)
 - [A host that had salvaged a file's item never stored its chunks, and fetched them for ever](salvaged-file-never-copied.md)
 - [Mail that was lost with a spool left no sign](salvaged-spool-loses-mail-silently.md)
 - [A SAM client that wrote without a pause silenced its router](sam-client-keeps-the-thread.md)
@@ -742,11 +847,13 @@ Written by `scripts/journal-index`.
 - [A SAM client that was run again was refused, since its old session still had the place](sam-closing-session-holds-place.md)
 - [Thousands of SAM connections can fill a router's heap](sam-connections-fill-the-heap.md)
 - [SAM called a name unknown when the lookup had only failed](sam-denies-on-timeout.md)
+- [SAM connections that wrote early were reset](sam-early-bytes-reset-connections.md)
 - [SAM said OK to access control, and then served anyone](sam-ignored-access-control.md)
 - [A SAM datagram session with an IPv6 host stopped the router](sam-ipv6-host.md)
 - [SAM publishes a session that asked not to be](sam-publishes-against-its-option.md)
 - [A SAM client that was run again destroyed what its last run had written](sam-session-cuts-its-predecessor.md)
 - [A mailbox stayed offline if its backup had the size of the damaged file](same-size-backup-stays-offline.md)
+- [Two taps on Save left two copies on a phone](save-twice.md)
 - [In a saved transcript, a source's text can pose as a colleague's reply](saved-text-poses-as-a-reply.md)
 - [A scanner found unlisted routers by their port, and saw them restart](scanner-sees-restarts.md)
 - [A screenshot on a PDF's page lost its detail](screenshot-in-pdf-is-blurred.md)
@@ -766,12 +873,19 @@ Written by `scripts/journal-index`.
 - [`send` did not say that its message might have arrived](send-hides-unknown-outcome.md)
 - [A send that had lost its safe route waited for up to half an hour, and gave a wrong reason](send-outlasts-its-limit.md)
 - [In Firefox, the web page could stall at a visit's first proof of work](send-stalls-in-firefox.md)
+- [A sender never goes round a gap between two groups of relays](sender-never-goes-round-a-gap.md)
 - [A stranger's files made a desk warn of its own disk](sender-raises-disk-alarm.md)
 - [A reply that had gone out was still a draft](sent-reply-stays-a-draft.md)
+- [A hidden router in the packaged service dialled cards that it was not given](service-dials-cards-it-was-not-given.md)
 - [A database that its owner had set aside as `desk.db-replaced` was erased](set-aside-database-erased.md)
 - [Records of confirmed messages were not weighed](settled-fragments-not-weighed.md)
+- [`share` did not ask about a file that it cannot clean](share-does-not-ask-about-a-file.md)
+- [`share` published its address before it asked about a small network, and saved its guards only once](share-is-online-before-consent.md)
+- [`share` kept every cleaned copy in memory](share-keeps-all-copies-in-memory.md)
 - [Two letters that linked to the same files made them unreadable](shared-files.md)
+- [A shared folder sent its hidden files, with the sender's name](shared-folder-names-its-sender.md)
 - [Filling addresses with streams showed which shared a router](shared-memory-links-destinations.md)
+- [A shared folder's pages arrived in the order 1, 10, 11, 2](shared-pages-arrive-shuffled.md)
 - [An attacker in a router's own /16 could spend its shares at a relay](shared-subnet.md)
 - [A cleaned workbook showed other values than its original](sheet-is-computed-again.md)
 - [With a short list, a source dialled a card that had a second role](short-card-list.md)
@@ -785,17 +899,25 @@ Written by `scripts/journal-index`.
 - [`publish` dropped a silent host that had the last copy of confirmed mail](silent-host-dropped.md)
 - [A silent SAM stream ended as if complete when its router died early](silent-stream-ends-cleanly.md)
 - [A router that was sent a packet did not always count as a witness](silent-witnesses.md)
+- [A simulated router whose socket is behind loses the time](simulated-backlog-loses-the-time.md)
+- [A document that is stored as text passed as plain, with its author](single-file-page-keeps-its-author.md)
 - [A pool with one tunnel could have no route to a peer](single-tunnel-has-no-route.md)
 - [In `browse`, a site could count its visitor's requests to other sites](sites-count-each-others-requests.md)
+- [A sleeping router asked its mirror between calls](sleeper-asks-the-mirror-between-calls.md)
 - [A sleeping router crashed when an upload had taken another destination's tunnels](sleeper-crashes-at-tunnel-limit.md)
+- [After a long suspend, a sleeping router's streams to drops had a clock that stood still](sleeper-keeps-a-dead-clock.md)
 - [A reader at a router that sleeps was not shown what another router stored](sleeper-never-sees-direct-mail.md)
+- [A device that sleeps never ends its upgrade if one call cannot fetch all its mail](sleeping-device-never-finishes-upgrade.md)
 - [On a device that sleeps, `open` waited for an earlier reader's ack](sleeping-open-waits-behind-an-ack.md)
+- [A file whose start had expired during a sleep was called stored](slept-file-is-called-stored.md)
+- [A tip whose upload slept for days lost its files](slept-upload-loses-its-files.md)
 - [A presentation with a table was held back](slide-with-table-is-refused.md)
 - [A slot whose web server was down refused its share of the visitors](slot-answers-for-a-dead-server.md)
 - [Slow answers could confirm a time that was over 3 s off](slow-answers-confirm-a-wrong-time.md)
 - [A mailbox that was found damaged while online stayed offline after a restore](slow-check-ignores-restored-file.md)
 - [A dead host held a download for a minute, and a hostile one for days](slow-download.md)
 - [A new network took 40 s to form](slow-forming.md)
+- [Java's `Client` kept unread messages without bound while a reply was awaited](slow-java-reader-runs-out-of-heap.md)
 - [On a line of 150 kbit/s a desk kept no byte of a file](slow-line-fetches-no-file.md)
 - [A router whose round trips took just over 2 s was never reached after a restart](slow-line-has-no-time.md)
 - [On a slow line, a router never finished fetching a large table](slow-line-never-gets-the-table.md)
@@ -807,6 +929,7 @@ Written by `scripts/journal-index`.
 - [A site on a slow line reset downloads that began together](slow-site-resets-its-downloads.md)
 - [An upload to a slow but steady reader was reset after five minutes](slow-upload-reset.md)
 - [A slow visitor's downloads were reset while a fast one used the same site](slow-visitor-is-reset.md)
+- [A small embedded router refused a burst that its client took to be allowed](small-embedded-router-refuses-a-burst.md)
 - [Small holes that a peer could use](small-holes.md)
 - [Six small faults that testers had only read](small-leads-of-the-clients.md)
 - [At a start, a small mailbox waited for the check of a large one](small-mailbox-waits-for-large.md)
@@ -814,6 +937,7 @@ Written by `scripts/journal-index`.
 - [Print under a point became a smear](small-print-is-unreadable.md)
 - [The UDP socket does not notice a capped buffer, or a card that refuses runs](socket-ignores-what-the-kernel-says.md)
 - [SOCKS and `browse` ignored an invitation that its site had not signed](socks-ignores-a-forged-invitation.md)
+- [Source code and logs that begin as a web page were rewritten](source-code-is-taken-for-a-web-page.md)
 - [A source dialled every floodfill, the newsroom's own host too](source-dials-floodfills.md)
 - [A source was told to try again for a reply's file that no host had](source-not-told-of-lost-files.md)
 - [A source could not tell that a reply was lost](source-not-warned-of-lost-reply.md)
@@ -830,6 +954,7 @@ Written by `scripts/journal-index`.
 - [Beside "Sent", the page showed a count that lacked that tip](stale-count-beside-receipt.md)
 - [A sweep erased records that another router's mail needed, and so lost a resend](stale-sweep-loses-a-resend.md)
 - [After a stall, a source could call although a far end had seen it start](stall-hides-a-far-end.md)
+- [A mail host whose disk does not answer says that it serves](stalled-host-says-it-serves.md)
 - [A recipient that took nothing jammed a tunnel for all others](stalled-recipient-jams-tunnel.md)
 - [An uplink that stalled made an unlisted router draw new guards](stalled-uplink-draws-guards.md)
 - [An uplink that stalled made an unlisted router replace its holders](stalled-uplink-draws-holders.md)
@@ -855,6 +980,7 @@ Written by `scripts/journal-index`.
 - [Streams that began during an outage of the floodfills time out, while newer ones pass](streams-wait-while-newer-pass.md)
 - [A stuck message did not look its peer up every five seconds](stuck-message-no-lookup.md)
 - [Three applications that do not read keep long messages from the others](stuck-readers-block-long-messages.md)
+- [A connection's only stream could block it for 51 s](stuck-stream-blocks-the-connection.md)
 - [A stream stayed stuck for 52 s after many relays died](stuck-stream.md)
 - [A PDF whose font is not embedded can lose letters without a word](substitute-font-loses-letters.md)
 - [The bounds added up to more than the heap](sum-of-bounds.md)
@@ -867,6 +993,9 @@ Written by `scripts/journal-index`.
 - [A sweep erased the key of a resend that another router had stored](sweep-erases-key-of-waiting-resend.md)
 - [One address could keep sources from starting](sync-floods.md)
 - [A tab's router stopped for good at a gateway's refusal](tab-router-stops-at-a-nack.md)
+- [A PHP template under another ending lost its code](template-loses-its-code.md)
+- [`desk delete` erased a starred thread without a word](terminal-deletes-a-starred-thread.md)
+- [A reply from a terminal was kept past its date](terminal-reply-outlives-its-date.md)
 - [A test's virtual clock ran on while the kernel still held its bytes](test-clock-outran-the-kernel.md)
 - [Three tests believed that they held a mailbox's loading up](test-held-no-loader.md)
 - [The relays of one test shared a cipher, and now and then crashed](test-relays-share-a-cipher.md)
@@ -880,7 +1009,9 @@ Written by `scripts/journal-index`.
 - [Three ways to lose confirmed mail were known only from reading](three-losses-by-reading.md)
 - [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](time-lost-with-few-floodfills.md)
 - [A tip from a visit that had missed a host hid the loss of an earlier one, though that host was back](tip-after-a-partial-reading-hides-loss.md)
+- [The same words, meant again weeks later, hid the earlier letter](tip-meant-again-is-folded.md)
 - [`tip send` runs out of memory with a file of a few megabytes](tip-runs-out-of-heap.md)
+- [With consent, a tip was sealed on one host's word, even to a journalist who had left](tip-sealed-on-one-hosts-word.md)
 - [`tip send` can go on without consent, if a host comes back just after its warning](tip-sent-without-consent.md)
 - [A tip that nobody deleted moved to "Deleted by others"](tip-set-aside.md)
 - [Two confirmed tips are shown in the wrong order](tips-shown-in-the-wrong-order.md)
@@ -907,10 +1038,13 @@ Written by `scripts/journal-index`.
 - [A personal router said "not found" without asking its cards](unasked-cards-false-denial.md)
 - [A tip without a receipt was shown after the next one](unconfirmed-tip-shown-last.md)
 - [Strangers captured a router whose bootstrap peers were silent](uninvited-peers.md)
+- [A library's later messages were shown before one that had failed as `unknown`](unknown-message-is-overtaken.md)
 - [An unlisted router's address could be called offline while it was online](unlisted-address-is-not-found.md)
 - [A desk that an earlier version made, and never opened, warns falsely of lost mail](unopened-desk-warns-after-upgrade.md)
 - [A keyed message that was shown while the hosts were full could come again after its ack](unpinned-copy-comes-again.md)
 - [A reader at a router that does not publish was not shown what another router stored](unpublished-reader-never-sees-mail.md)
+- [A network file that could not be saved was never saved](unsaved-network-file-is-forgotten.md)
+- [Failed mail that no connected reader is shown fills the quota](unseen-mail-fills-the-quota.md)
 - [A reply that a desk could not fetch can be shown after that desk's reply](unseen-reply-shown-last.md)
 - [`desk delete` erased a tip that nobody had seen](unseen-tip-deleted.md)
 - [A tip that a later visit could not see can be shown after that visit's tip](unseen-tip-shown-last.md)
@@ -920,10 +1054,14 @@ Written by `scripts/journal-index`.
 - [A header that no page shows went with no question](unshown-header-goes-unasked.md)
 - [An unshown header went unasked behind a frame, or if it was a picture](unshown-header-still-passes.md)
 - [A key that was never started ousted a healthy host](unused-replacement-key.md)
+- [Debian's `unzip` garbled a cleaned ZIP's names](unzip-garbles-utf8-names.md)
 - [A member who had left and come back was dropped by the upgrade](upgrade-drops-a-returned-member.md)
+- [The upgrade of a full mail file uses up the room for acks](upgrade-eats-the-room-for-acks.md)
 - [No plan upgraded a released newsroom under kills](upgrade-had-no-plan.md)
+- [The upgrade uses up the reserve of full hosts, and the mailbox never opens](upgrade-locks-mail-on-full-hosts.md)
 - [An upgraded desk never opened a tip that was too new for it before](upgraded-desk-never-opens-a-newer-tip.md)
 - [A tip that was sent again arrived twice if its upload was only on a silent host](upload-on-silent-host-doubles.md)
+- [Uploads of several applications on one line all time out](uploads-of-several-applications-all-time-out.md)
 - [A variable that a formula spelt in other capitals was dropped](variable-in-other-case-is-dropped.md)
 - [A host that version 2 had added and removed gave the second receipt again](version-2-added-host-counts.md)
 - [A spare folder that had outnumbered a removal under version 2 brought a first host back](version-2-first-host-outnumbered.md)
@@ -944,6 +1082,7 @@ Written by `scripts/journal-index`.
 - [`tip send` advised coming back later, and sent at once](warning-too-late.md)
 - [A relay that only watched learnt which published address writes to which](watching-endpoint.md)
 - [A WAV file of unstated length still carried a name as sound](wav-keeps-other-tags.md)
+- [`sdk/web` told nobody that its router had stopped, and a send could wait for ever](web-library-loses-errors.md)
 - [A link to the web in a cleaned document could name the source](web-links-name-source.md)
 - [A WebP with too few pixels was filled up with invented ones, slowly](webp-decoded-past-its-end.md)
 - [What follows a resend can be shown before its original](what-follows-a-resend-overtakes.md)
@@ -960,6 +1099,10 @@ Written by `scripts/journal-index`.
 - [Wrong verdicts on NAT after a wipe, and an invented guard](wrong-nat-verdicts.md)
 - [After a deletion, a desk showed tips in a wrong order with no mark](wrong-order-after-a-deletion.md)
 - [Two tests wanted `not_found` from a network that was too young to say it](young-network-in-tests.md)
+- [A visible file was left out of a ZIP with Japanese names](zip-drops-a-japanese-file.md)
 - [A visible folder was left out of a ZIP](zip-drops-a-visible-folder.md)
+- [Kept names in a Russian ZIP arrived as other letters](zip-names-arrive-garbled.md)
 - [A cleaned ZIP named its maker in a lock file](zip-names-its-maker.md)
+- [A ZIP with backslashes and Russian names sent its hidden files](zip-sends-its-hidden-folder.md)
+- [A ZIP with backslashes and Russian names sent `.log` and `.env`](zip-sends-short-dot-files.md)
 - [A ZIP's pages were numbered in a false order](zip-shuffles-its-pages.md)

@@ -50,6 +50,7 @@ Written by `scripts/journal-index`.
 - [One session for each stream, behind a masked header](garlic-sessions.md)
 - [A conversation beside a flood of openings](gateway-turns.md)
 - [Gossip by ids, and one fetch at a start](gossip-by-ids.md)
+- [Granting turns to a crowd](granting-turns-to-a-crowd.md)
 - [The guards of a new network](guards-of-a-new-network.md)
 - [Hosted mail on a thin line](hosted-mail-on-a-thin-line.md)
 - [Hostile neighbours, and a relay that took a jam for idleness](hostile-neighbours.md)
@@ -88,6 +89,7 @@ Written by `scripts/journal-index`.
 - [Floodfills that appoint themselves](netdb-promotion.md)
 - [Knowing the floodfills, the relays and the time](netdb-table.md)
 - [A network file: a way in that outlasts the first relays](network-file.md)
+- [Absences in the newsroom's search](newsroom-absences.md)
 - [Check each copy before it leaves](newsroom-checking-copies.md)
 - [Cleaning builds a new file from what is known to be content](newsroom-cleaning.md)
 - [Sources and desks on the store](newsroom-clients-on-the-store.md)
@@ -103,6 +105,7 @@ Written by `scripts/journal-index`.
 - [Telling people only what is known](newsroom-what-is-known.md)
 - [One address under load](one-address-under-load.md)
 - [One admission](one-admission.md)
+- [One contract for the clients](one-contract-for-the-clients.md)
 - [One congestion controller](one-controller.md)
 - [One harness for every black-box check](one-harness.md)
 - [One class decides what is believed of the table](one-judge-of-the-table.md)
@@ -125,6 +128,7 @@ Written by `scripts/journal-index`.
 - [Room for the tunnels that are needed](room-for-tunnels.md)
 - [A router's CPU and memory, with the options that ship](router-cpu-and-memory.md)
 - [A router's footprint: one thread, the quick compiler and a shared start-up cache](router-footprint.md)
+- [A mailbox's index is a B+ tree with sealed pages](sealed-index.md)
 - [`share` and `get`: files from one person to another](share-and-get.md)
 - [Short names, and a secure context for sites](short-names.md)
 - [Backups that a bootstrap peer signs](signed-peer-lists.md)
@@ -133,6 +137,7 @@ Written by `scripts/journal-index`.
 - [Devices that sleep](sleeping-devices.md)
 - [One address on several routers](slots.md)
 - [Slowness is not death](slowness-is-not-death.md)
+- [The mail search draws tiny bounds](small-bounds-in-the-mail-search.md)
 - [Receipts on a narrow line](smaller-receipts.md)
 - [Handing messages over: the application socket and mailboxes](socket-and-mailboxes.md)
 - [Sorting a refused change](sorting-a-refused-change.md)
@@ -163,6 +168,7 @@ Written by `scripts/journal-index`.
 - [How a server tells its visitors apart](visitors-of-a-site.md)
 - [What an ack names](what-an-ack-names.md)
 - [What links can still save, and rests that end when the cores have room](what-links-can-save.md)
+- [Which text is plain](which-text-is-plain.md)
 - [Who holds a seat](who-holds-a-seat.md)
 - [Work that is in the history, but not in the tree](work-beside-the-tree.md)
 - [Writing to one host](writing-to-one-host.md)
