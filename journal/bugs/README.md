@@ -12,8 +12,10 @@ Written by `scripts/journal-index`.
 - [A reader's first mail can wait 10 s for a silent host](first-mail-waits-for-a-silent-host.md)
 - [A floodfill's records linked an unlisted router's IP address to its destination](floodfill-links-address-and-record.md)
 - [After `/forget`, a message that was read is called lost](forgetting-makes-up-a-loss.md)
+- [A relay with a forwarded port is called unreachable if its NAT changes outgoing ports](forwarded-relay-is-called-unreachable.md)
 - [A long encrypted chat needs free room for its upgrade](full-chat-cannot-be-upgraded.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
+- [A guard that keeps a router's record can be dialled by it](guard-is-dialled-beside-its-record.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [A busy address that falls behind is kept behind by its senders' retries](hot-addresses-fall-behind.md)
 - [An idle mailbox loses its hosts if all three are replaced within an hour](idle-mailbox-never-learns-its-new-hosts.md)
@@ -22,20 +24,24 @@ Written by `scripts/journal-index`.
 - [A throwaway's keyed request is not answered when it is repeated after its router's restart](keyed-request-is-never-answered.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
+- [A router whose line slowed after its start never gets the time](line-that-slows-never-gets-the-time.md)
 - [Long connections crawl for minutes after a lasting overload](long-connections-crawl-in-overload.md)
 - [A narrow line may refuse every live address of a long list](long-list-on-a-narrow-line.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [Bursts from several senders to one narrow downlink time out](many-senders-overfill-a-narrow-line.md)
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
+- [A server that has dialled most floodfills is not found](new-server-is-not-found.md)
 - [A new member of a group writes to someone who has left](newcomer-writes-to-a-leaver.md)
 - [An address on the other side of a long partition is `not_found`](not-found-in-a-partition.md)
 - [One unacknowledged message keeps the records of all later mail](one-unread-message-holds-all-floors.md)
+- [A server that a firewall cuts off from most of its cards is `not_found`](online-address-is-called-offline.md)
 - [An unlisted router waits for ten minutes if only its far ends are left](only-far-ends-are-left.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A paused stream misses its peer's restart, and calls the peer full](paused-stream-misses-a-restart.md)
 - [The web page calls a phone "this computer"](phone-is-called-a-computer.md)
 - [A burst on a very narrow line can still lose an accepted message to its deadline](rare-timeouts-on-the-narrowest-lines.md)
+- [An owner counts as published by acknowledgements for tomorrow's key](ready-by-tomorrows-key.md)
 - [Machines that return with many routers are full, and some restarts miss 45 s](returning-machines-stay-full.md)
 - [A hosting range that returns can find the relays full of spare tunnels](returning-range-finds-no-room.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)

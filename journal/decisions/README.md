@@ -119,6 +119,7 @@ Written by `scripts/journal-index`.
 - [The first paths of a new network](provisional-paths.md)
 - [Quiet links, quick acks and a smaller heap](quiet-links-and-quick-acks.md)
 - [Rebuild storms](rebuild-storms.md)
+- [A floodfill keeps records or unlisted routers' addresses: begun, and not yet in use](records-or-addresses.md)
 - [A relay and a client are assembled apart](relay-and-client.md)
 - [Roles: one rule for small networks](relay-roles.md)
 - [Promise 4 by addition](restart-budget.md)
@@ -132,6 +133,7 @@ Written by `scripts/journal-index`.
 - [`share` and `get`: files from one person to another](share-and-get.md)
 - [Short names, and a secure context for sites](short-names.md)
 - [Backups that a bootstrap peer signs](signed-peer-lists.md)
+- [No lookup gives a verdict: built, and not yet in use](silence-proves-nothing.md)
 - [A stand-in for the cryptography in large simulations](sim-stand-in-crypto.md)
 - [Running one simulation on many threads](sim-windows.md)
 - [Devices that sleep](sleeping-devices.md)

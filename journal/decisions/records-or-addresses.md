@@ -12,7 +12,7 @@ It is that of a prototype by a model that tested b664abbb.
 2. An unlisted router says so in its handshake. A floodfill that keeps records drops that dial, and gives a list of other peers to whoever asks.
 3. One that changes sides first erases the other side.
 
-## What the branch `unfinished-lookups` has
+## What the commit `7f9f2443` has
 
 - That prototype, ported onto [lookups without verdicts](silence-proves-nothing.md), which are not in use either. It deletes `AddressTraces`, `SavedTraces`, `FormerNeighbours`, `AddressSeparation` and `ReplicaOrder`.
 - A search of all that a simulated router can reach (`HeapSearch`, `ChangeOfSidesTest`). It found the address in `Delays` after a change of sides. That is now erased, and so are `LinkTable.lastSilent`, the two tables of those who fetched a backup, and the link that a backup's timer held. The heap of a real process was not searched.

@@ -2,7 +2,7 @@
 
 ## Where it stands
 
-It is on the branch `unfinished-lookups-silence`, with its documents. Everything below describes that branch, and not the present release.
+It is on a branch that ends in [`f53af4eb`](work-beside-the-tree.md), with its documents. Everything below describes that branch, and not the present release.
 The branch begins with two cures that stand alone, for [a line that slows](../bugs/line-that-slows-never-gets-the-time.md) and [a forwarded relay](../bugs/forwarded-relay-is-called-unreachable.md).
 
 It is held back for two reasons:
