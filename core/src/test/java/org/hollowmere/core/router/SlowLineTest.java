@@ -48,6 +48,21 @@ class SlowLineTest {
         assertReachedAfterRestart(6_000, 120);
     }
 
+    /** Its links to its guards stay open, so it gives up no dial that could show the delay. */
+    @Test
+    void aServerGetsTheTimeAgainOnALineThatHasSlowedSinceItsStart() throws Refused {
+        machine.becomeHiddenServer();
+        App site = machine.host();
+        App sender = network.relays.getLast().hostUnpublished();
+        network.run(15_000);
+        for (int delay = 200; delay <= 3_200; delay += 200, network.run(1_000))
+            network.uplinkDelays.put(machine.endpoint, delay);
+        network.run(8_000);
+        machine.stepWallClock(1_000);
+
+        assertReachedWithin(45, sender, site);
+    }
+
     @ParameterizedTest
     @CsvSource({"3200, false", "5200, true", "7500, true"})
     void itsStatusSaysWhetherTheLineIsTooSlowForThat(int delayMillis, boolean tooSlow) {
@@ -77,7 +92,10 @@ class SlowLineTest {
         App sender = network.relays.getLast().host();
         network.uplinkDelays.put(machine.endpoint, delayMillis);
         machine.restart();
-        App after = machine.open(before.keys);
+        assertReachedWithin(seconds, sender, machine.open(before.keys));
+    }
+
+    private void assertReachedWithin(int seconds, App sender, App after) throws Refused {
         for (int second = 0; second < seconds && after.received.isEmpty(); second += 3) {
             sender.connect(after).send(new Message(new byte[1]));
             network.run(3_000);
