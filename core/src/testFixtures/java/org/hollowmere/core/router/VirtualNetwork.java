@@ -53,6 +53,7 @@ public final class VirtualNetwork {
     final Map<Endpoint, Integer> longestPackets = new HashMap<>();
 
     private final Map<Endpoint, Resident> residents = new LinkedHashMap<>();
+    private final Map<Endpoint, Resident> forwarded = new HashMap<>();
     private final ArrayDeque<Packet> inFlight = new ArrayDeque<>();
     private final TreeMap<Long, List<Packet>> delayed = new TreeMap<>();
     private Consumer<Packet> tap = _ -> {};
@@ -136,6 +137,11 @@ public final class VirtualNetwork {
         residents.put(at, resident);
     }
 
+    /** It also hears what is sent to this address, as through a NAT. */
+    void forward(Endpoint from, Resident to) {
+        forwarded.put(from, to);
+    }
+
     /** Whoever was at this address can still send from it, but hears nothing and gets no turns. */
     public void evict(Endpoint at) {
         residents.remove(at);
@@ -208,6 +214,7 @@ public final class VirtualNetwork {
 
     private void deliver(Packet packet) {
         Resident resident = residents.get(packet.to);
+        if (resident == null) resident = forwarded.get(packet.to);
         if (resident != null) resident.hear(packet);
     }
 }
