@@ -57,6 +57,7 @@ final class Delays {
     private int quartile;
     private int lastRoundsMedian;
     private int lastRoundsSpread;
+    private int spreadBeforeLast;
 
     // The worst delay and whose it is, and the worst of any other subnet.
     private Peak slowest = Peak.NONE;
@@ -150,7 +151,10 @@ final class Delays {
         median = next < (medianMillis() == 0 ? LATE_FROM_MILLIS : MEDIAN_ENDS_AT_MILLIS) ? 0 : next;
         if (median > 0) lateAt = timers.now();
         int spread = sorted[sorted.length - 2] - sorted[0];
-        if (Math.min(spread, lastRoundsSpread) >= UNEVEN_FROM_MILLIS) unevenAt = timers.now();
+        // Two rounds of three, since one with only three votes often misses the prompt neighbours or the late ones.
+        if (Math.min(spread, Math.max(lastRoundsSpread, spreadBeforeLast)) >= UNEVEN_FROM_MILLIS)
+            unevenAt = timers.now();
+        spreadBeforeLast = lastRoundsSpread;
         lastRoundsSpread = spread;
         lastRoundsMedian = middle;
         countedAt = timers.now();
