@@ -278,15 +278,15 @@ class CheckerTest {
 
     @Test
     void catchesNotFoundOfAPublishedAddress() throws IOException {
-        run.add(Kind.RENEWED, 9, 13_000);
+        run.add(Kind.RENEWED, 9, 12_000);
         failAsNotFound();
         assertStories("absence", "failed as not_found, though floodfills had acknowledged the record of destination 9");
     }
 
     @Test
     void alsoJustAfterARestart() throws IOException {
-        restart(9, 40_000);
-        run.add(Kind.RENEWED, 9, 43_000);
+        restart(9, 33_000);
+        run.add(Kind.RENEWED, 9, 36_000);
         run.add(Kind.PROBED, 9, 55_000);
         failAsNotFound();
         assertStories("absence", "failed as not_found");
@@ -294,15 +294,15 @@ class CheckerTest {
 
     @Test
     void andJustAfterEitherEndWasCutOff() throws IOException {
-        run.add(Kind.ISOLATED, 1, -90_000, 42_000);
-        run.add(Kind.ISOLATED, 9, -90_000, 42_000);
-        run.add(Kind.RENEWED, 9, 43_000);
+        run.add(Kind.ISOLATED, 1, -90_000, 35_000);
+        run.add(Kind.ISOLATED, 9, -90_000, 35_000);
+        run.add(Kind.RENEWED, 9, 36_000);
         failAsNotFound();
         assertStories("absence", "failed as not_found");
     }
 
     @ParameterizedTest
-    @CsvSource({"12999, 5, absence_unrenewed", "43001, 5, absence_not_yet_published", "43000, 1, absence_sender_cut_off"
+    @CsvSource({"11999, 5, absence_unrenewed", "36001, 5, absence_not_yet_published", "36000, 1, absence_sender_cut_off"
     })
     void butCountsItAsExcusedIfThereWasNoRecordToGet(long renewedAt, int cutOff, String excuse) throws IOException {
         run.add(Kind.RENEWED, 9, renewedAt);
@@ -315,7 +315,7 @@ class CheckerTest {
 
     @Test
     void andAsRightIfItsRouterHasDied() throws IOException {
-        run.add(Kind.RENEWED, 9, 43_000);
+        run.add(Kind.RENEWED, 9, 36_000);
         history.killed(44_000, 9);
         failAsNotFound();
         JsonNode report = run.report();
