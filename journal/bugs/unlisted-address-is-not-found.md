@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: ReplicaOrderTest, UnlistedOutageTest, and the lab's check `absence`
+    Test: UnlistedOutageTest, and the lab's check `absence`
 
 **How it showed.** `sim scenarios/outage.json --routers 40 --seed 9103 --set network.lines.2.role=unlisted --crypto stand-in` failed 2 of 25,886 messages with `not_found`, a second after a fifth of the routers' lines had narrowed.
 Their target was online and published.
