@@ -1,0 +1,62 @@
+package org.hollowmere.core.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Refused;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A server's list has the cards of all floodfills. It gives its records to none that it has dialled. */
+@Tag("slow")
+class ManyCardsTest {
+    private static final int ADDRESSES = 3;
+
+    private final VirtualNetwork network = new VirtualNetwork(66, 0);
+    private final App visitor = network.floodfills.getFirst().hostUnpublished();
+
+    @Test
+    void itsAddressesAreFoundOnceTheyAreReady() throws Refused {
+        assertFoundOnceReady(Stream.generate(this::newServer).limit(4).toList());
+    }
+
+    /** It takes its guards for dead, and goes through all of its peers. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/new-server-is-not-found.md", withExceptions = AssertionError.class)
+    void aRestartOnASlowLineLeavesMostFloodfillsToTakeItsRecords() {
+        Machine server = newServer();
+        network.run(30_000);
+        network.uplinkDelays.put(server.endpoint, 4_200);
+        List<VirtualNetwork.Packet> packets = network.capture();
+        server.restart();
+        network.run(20_000);
+
+        assertThat(packets.stream()
+                        .filter(packet -> packet.from().equals(server.endpoint))
+                        .map(VirtualNetwork.Packet::to)
+                        .distinct())
+                .hasSizeLessThan(network.floodfills.size() / 2);
+    }
+
+    private Machine newServer() {
+        Machine server = network.join(network.bootstrap());
+        server.becomeHiddenServer();
+        return server;
+    }
+
+    private void assertFoundOnceReady(List<Machine> servers) throws Refused {
+        List<App> sites = servers.stream()
+                .flatMap(server -> Stream.generate(() -> server.open(Seed.generate(network.random)))
+                        .limit(ADDRESSES))
+                .toList();
+        for (App site : sites) {
+            network.runUntil(site.destination()::isReady);
+            visitor.visit(site.destination().address());
+        }
+        network.run(15_000);
+        assertThat(visitor.failureReasons).isEmpty();
+    }
+}
