@@ -30,7 +30,7 @@ A model's prototype ended every lookup after two empty answers. That found the r
 | all that fail, of about 65,300 | 14,595 | 14,443 | 14,486 |
 
 The last row is mostly routers that the faults had killed, and its differences are within what other draws give. **Messages get their whole time,** since any limit fails some that could arrive, and promise 4 lets a restart take 45 s.
-People who wait get 9 s, counted from the first empty answer: `ping`, `lookup`, SOCKS, SAM and its names. Calls to a group's hosts get 0.5 s, since the others can answer and the caller tries again.
+People who wait get 9 s, counted from the first empty answer: `ping`, `lookup`, `get`, SOCKS, SAM and its names. Calls to a group's hosts get 0.5 s, since the others can answer and the caller tries again.
 
 Among many peers without a record, the pause between lookups grows by 50 ms for each, up to 27 s. So a long list of offline addresses costs one more brief lookup each. That was not measured with `--loads`.
 

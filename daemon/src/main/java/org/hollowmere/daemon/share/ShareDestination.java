@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.share;
 
+import org.hollowmere.core.time.RestartTimers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -79,7 +80,9 @@ final class ShareDestination implements Destination.Listener {
 
     private Optional<Channel> dial(Address peer) {
         try {
-            Channel channel = add(destination.connect(peer), SENDERS_SILENCE);
+            Stream stream = destination.connect(peer);
+            stream.awaitRecordOnlyFor(RestartTimers.BRIEF_PATIENCE);
+            Channel channel = add(stream, SENDERS_SILENCE);
             maybeHeard.incrementAndGet();
             return Optional.of(channel);
         } catch (Refused _) {
