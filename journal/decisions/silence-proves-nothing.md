@@ -45,6 +45,7 @@ Among many peers without a record, the pause between lookups grows by 50 ms for 
 
 - Ending a lookup once most replicas had answered lost records that two late, honest replicas had. The silent ones are asked twice, as before.
 - A stream that had met only timeouts for 50 s said `not_found` on the first answer of floodfills that had just come back. It now takes 9 s of such answers.
+- In a jammed network (`regressions/93201064.json`), a repeated lookup waited behind first ones until its message failed, as `not_found` on an answer 42 s old. That is now a `timeout`.
 - That asking the same eight again would be enough. After a partition, two of sixteen visitors got `not_found` while the record lay at the next eight. Each repeat now asks one of those.
 - The checker first asked that a record be found if it had been there for the message's last 9 s. `regressions/9485.json` failed that, 13 s after a partition had ended. But nothing can be handed over in the last 7 s, so it now asks for 16.
 
