@@ -1,6 +1,5 @@
 package org.hollowmere.daemon.share;
 
-import org.hollowmere.core.time.RestartTimers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.store.platform.Futures;

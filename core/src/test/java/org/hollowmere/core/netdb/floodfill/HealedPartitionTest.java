@@ -43,7 +43,8 @@ class HealedPartitionTest {
             for (App reader : firstTime) reader.visit(owner.destination().address());
         }
         network.run(55_000);
-        assertThat(readers.stream().flatMap(List::stream).flatMap(reader -> reader.failureReasons.stream())).isEmpty();
+        assertThat(readers.stream().flatMap(List::stream).flatMap(reader -> reader.failureReasons.stream()))
+                .isEmpty();
         assertThat(owner.received).hasSize(16);
         assertThatAnOfflineAddressIsNotFound(readers.getFirst().getFirst());
     }

@@ -1,11 +1,11 @@
 package org.hollowmere.core.netdb.membership.trust;
 
-import org.hollowmere.core.flow.RateMeter;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
