@@ -25,6 +25,7 @@ import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is sent to an address that is online does not fail for want of its record. */
 @Tag("slow")
@@ -149,6 +150,20 @@ final class FalseDenialTest {
     @Test
     void norWhenTheyHaveBeenLostForLonger() throws Refused {
         assertArrivesAfterLostRenewals(Duration.ofHours(12), 90_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/waiting-person-is-told-not-found.md", withExceptions = AssertionError.class)
+    void norIsAPersonWhoWaitsToldSoWhileRenewalsAreLost() throws Refused {
+        Machine owner = network.relays.getFirst();
+        owner.host(keys);
+        App reader = network.relays.getLast().hostUnpublished();
+        network.cutOff.add(owner.endpoint);
+        network.run(36_000);
+        reader.visit(address);
+        network.run(15_000);
+
+        assertThat(reader.failureReasons).doesNotContain(Reason.NOT_FOUND);
     }
 
     /** Readers use only today's key, whose replicas have all just died. */

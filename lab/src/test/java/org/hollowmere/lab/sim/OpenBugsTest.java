@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Pairs of IP address and record. The scenario shows many, whatever is drawn. */
+/** Pairs of IP address and record, and denials of online addresses. Each scenario shows many, whatever is drawn. */
 @Tag("slow")
 class OpenBugsTest {
     private final Explorer explorer = new Explorer(true);
@@ -21,6 +21,21 @@ class OpenBugsTest {
 
         assertThat(result.problems()).noneMatch(problem -> problem.startsWith("linkage"));
         assertThat(result.excused().keySet()).noneMatch(excuse -> excuse.startsWith("linkage"));
+    }
+
+    @Test
+    void theSmallerSideOfAPartitionCallsNoOnlineAddressOffline() throws Exception {
+        Scenario chaos = Scenarios.read("chaos", "routers=60", "floodfill_share=0.25", "duration_s=200");
+
+        assertThat(explorer.run(chaos).problems()).noneMatch(problem -> problem.startsWith("absence"));
+    }
+
+    @Test
+    void norDoesAnybodyAnAddressWhoseRenewalsAreLost() throws Exception {
+        Explorer.Result result = explorer.run(everydayUnlisted(100, """
+                {"at_s": 0, "kind": "degrade", "who": "hot_hosts", "count": 2, "for_s": 100, "loss": 0.99}"""));
+
+        assertThat(result.problems()).noneMatch(problem -> problem.startsWith("absence"));
     }
 
     private static Scenario everydayUnlisted(int seconds, String event) throws Exception {
