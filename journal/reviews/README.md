@@ -8,6 +8,7 @@ Written by `scripts/journal-index`.
 - [The audit's plans, changes and runs](audit-runs.md)
 - [The tests that changed after `4498513b`](changed-tests-after-4498513b.md)
 - [Existing tests, models and rules that changed since 9300dcf1](changed-tests-after-9300dcf1.md)
+- [The tests that changed after `b664abbb`](changed-tests-after-b664abbb.md)
 - [The tests that changed after `bac96f4a`](changed-tests-after-bac96f4a.md)
 - [The tests that changed after ca6302b1](changed-tests-after-ca6302b1.md)
 - [The tests that changed after f14d457b](changed-tests-after-f14d457b.md)

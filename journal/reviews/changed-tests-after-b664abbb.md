@@ -4,7 +4,7 @@ Read up to `a99cda13` by a model that wrote none of the changes. Tests that were
 
 | test or promise | change | verdict |
 | --- | --- | --- |
-| `DamagedPicturesTest`, the JPEG 2000 picture | It is no longer expected to fail, and has 300 s where it had 10 | **Weaker in time**, though it now also asserts the verdict and tries a PDF. In one run its two cases took 5.4 and 5.7 s, so the old limit could be put back |
+| `DamagedPicturesTest`, the JPEG 2000 picture | It is no longer expected to fail, and has 300 s where it had 10 | **Weaker in time**, though it now also asserts the verdict and tries a PDF. In one run its two cases took 5.4 and 5.7 s, so the old limit could be put back. **Afterwards,** its author put the 10 s back as CPU time, in `EndlessDecodingTest`, since a busy machine had stretched 5 s to 25 by the clock. Nobody else has read that |
 | promise 5 | It assumes that a tunnel's owner has not waived its reservation | **Narrower**: the check no longer sees what a gateway then refuses. The refusal is explicit, and at the owner's word. It is [on record](weakened-promises.md#since-b664abbb) |
 | `FileNamesTest.aNameOfAnyLengthIsDealtWith` | It bounds bytes, and not characters | **Another model's verdict:** accepted once it had a lower bound |
 | `LinkageCheck`, `AbsenceCheck`, `CheckerTest` | Fewer excuses, which are counted. Pairs are sought at any size | Stricter |

@@ -1,6 +1,5 @@
 package org.hollowmere.cleaner;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.cleaner.Samples.made;
 
@@ -10,12 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Base64;
 import org.hollowmere.cleaner.formats.CleanFiles;
 import org.hollowmere.cleaner.formats.Verdict;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,26 +30,6 @@ class DamagedPicturesTest {
 
         assertThat(CleanFiles.clean(Arrays.copyOf(whole, whole.length / 2)).verdict())
                 .isEqualTo(Verdict.NOT_CLEANED);
-    }
-
-    /** Eight by eight pixels, with ones where a packet's header should be. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    @Tag("slow")
-    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void aJpeg2000PictureWithADamagedPacketIsHeldBack(boolean inPdf) throws IOException {
-        byte[] picture = Base64.getMimeDecoder().decode("""
-                AAAADGpQICANCocKAAAAFGZ0eXBqcDIgAAAAAGpwMiAAAAAtanAyaAAAABZpaGRyAAAACAAAAAgAAwcHAAAAAAAPY29scgEA
-                AAAAABAAAADIanAyY/9P/1EALwAAAAAACAAAAAgAAAAAAAAAAAAAAAgAAAAIAAAAAAAAAAAAAwcBAQcBAQcBAf9SAAwAAAAB
-                AQMEBAAB/1wADUBASEhQSEhQSEhQ/2QAJQABQ3JlYXRlZCBieSBPcGVuSlBFRyB2ZXJzaW9uIDIuNS4w/5AACgAAAAAARwAB
-                /5PPtAgHX8fUBACP34AYAf9/gK/MCASTr8wIBz+Ap+AKBpFYUIen4AgD4SwigKPt//8Md5Gn4AYPKF//2Q==""");
-
-        byte[] file = inPdf
-                ? DrawnPagesTest.withPicture("JPXDecode", new String(picture, ISO_8859_1))
-                        .getBytes(ISO_8859_1)
-                : picture;
-
-        assertThat(Samples.screen(file).verdict()).isIn(Verdict.NOT_CLEANED, Verdict.NOT_DRAWN);
     }
 
     @Test

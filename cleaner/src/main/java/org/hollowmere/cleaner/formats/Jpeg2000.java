@@ -36,7 +36,7 @@ final class Jpeg2000 {
     /** Some thirty times what a sound picture takes. A busy machine does not count against it, as it would by the clock. */
     private static final long CPU_NANOS_A_PIXEL = 30_000;
 
-    private static final Duration LEAST_CPU = Duration.ofSeconds(5);
+    private static final Duration LEAST_CPU = Duration.ofSeconds(3);
 
     private static final ImageReaderSpi GUARDED = new J2KImageReaderSpi() {
         @Override
