@@ -73,6 +73,6 @@ No change but the price was measured by itself. The reading quota was measured o
 ## What is left
 
 - **At ten times its capacity the address still collapses.** Nearly all of the timeouts are of messages that were offered in the ten seconds after the onset. But the goodput also stays low for the rest of the run, and why was not traced.
-- **No real run could tell.** The only ones were made on a machine whose cores were full of other work, where the address was not calm before the squeeze. In 30 s without a squeeze, this and b664abbb then confirmed about as many: 41,454 and 42,928 of 46,909.
+- **Real runs on quiet cores [still time messages out](../bugs/hot-addresses-fall-behind.md).** The first ones could not tell. They were made on a machine whose cores were full of other work, where the address was not calm before the squeeze. In 30 s without a squeeze, this and b664abbb then confirmed about as many: 41,454 and 42,928 of 46,909.
 - Hedged copies and repeats after "busy" still take nothing from the retry budget. They only stop while the peer is known to be behind.
 - A thread that several addresses fill together, none with a third of the packets, is not covered.
