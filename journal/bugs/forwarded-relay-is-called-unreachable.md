@@ -1,14 +1,14 @@
-# A relay with a forwarded port is called unreachable if its NAT changes outgoing ports
+# A relay with a forwarded port was called unreachable if its NAT changed outgoing ports
 
-    Status: open
-    Test: ForwardedRelayTest (three are expected to fail)
+    Status: fixed
+    Test: ForwardedRelayTest
     Found by: a model testing b664abbb
 
 On real processes, a relay's port was forwarded as the guide says, and its NAT gave each outgoing flow a random port. A stranger with its card reached it, but it said "behind NAT", did not relay, and told its operator to forward the port.
 
 **The cause.** The port that it was seen from was taken for the one that it listens on, in three places: its own router info, the dial-backs, and the check that a router info comes from the endpoint that it names.
 
-**The cure** is [on a branch](../decisions/silence-proves-nothing.md#where-it-stands). There `PublicEndpoint` has two candidates, the port that peers see and the listening port. It takes the second at once if peers see different ports, and changes to the other whenever 8 s of a test bring no dial-back. Peers dial back to the port that the router info names, and require only its IP address to match.
+**The cure.** `PublicEndpoint` has two candidates, the port that peers see and the listening port. It takes the second at once if peers see different ports, and changes to the other whenever 8 s of a test bring no dial-back. Peers dial back to the port that the router info names, and require only its IP address to match.
 
 With the cure, the same relay says `reachable` (one run). An option for the public port would have been less code, but the default would have stayed wrong.
 

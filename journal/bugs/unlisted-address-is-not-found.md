@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: ReplicaOrderTest, UnlistedOutageTest, and the lab's check `absence`
+    Test: UnlistedOutageTest, and the lab's check `absence`
 
 **How it showed.** `sim scenarios/outage.json --routers 40 --seed 9103 --set network.lines.2.role=unlisted --crypto stand-in` failed 2 of 25,886 messages with `not_found`, a second after a fifth of the routers' lines had narrowed.
 Their target was online and published.
@@ -54,3 +54,5 @@ It also failed `regressions/9485.json`, with 25 lookups. Their readers were on t
 - An owner that gets no renewal through for a minute [is called offline](unrenewed-address-is-not-found.md), as above.
 - An owner also skips floodfills that [have its IP address](floodfill-links-address-and-record.md), and those follow no bound. In a small table it has them forget it within seconds. In one of just over 64 subnets, twenty cards can be six of a key's eight nearest, for about one key in a hundred in the minute after a first start. The other two must then be silent too. The search has not shown either.
 - From 24 subnets on, a view could have so few far ends that it skips two common replicas. The quorum of six and the three nearest far ends then decide, as before.
+
+Quorums of denials, and the rules that made floodfills unsure, have since been [deleted](../decisions/silence-proves-nothing.md).

@@ -1,8 +1,8 @@
 # An address whose renewals are lost in an overload is called offline
 
     Findings: new
-    Status: open
-    Test: FalseDenialTest.norIfThatMinuteSpansMidnight, for the part that is cured. OpenBugsTest (expected to fail) for the rest
+    Status: fixed
+    Test: FalseDenialTest.norWhenTheyHaveBeenLostForLonger and anOwnerIsNotReadyByTomorrowsKeyAlone
     Found by: `sim --explore --unlisted --seed 950071` at 363b3795
 
 A record is fresh for 24 s. Floodfills keep it for 60 s, and meanwhile say *lapsed*, so that a sender waits for an owner that is only late. After that they say `not_found`, though the owner may be running and trying.
@@ -16,3 +16,5 @@ In both, no floodfill had a fresh record of the address. But by reading, an ackn
 **Owners now begin 60 s before,** which costs half a minute more of double renewals a day. Readers could instead have said *lapsed* for the first minute of a day, but every sender to an offline address would then repeat its lookups, in the whole network at once.
 
 **What is left.** After a minute without a renewal, no floodfill can tell such an owner from one that has gone. And an acknowledgement for the old key still counts towards `ready` after midnight.
+
+**The cure.** [No lookup gives a verdict any more](../decisions/silence-proves-nothing.md), so a message waits for the next renewal for as long as it can, however long ago the last was. If none comes it fails as `not_found`, which no longer says that the address is offline. Only an acknowledgement for the present day's key counts as published.

@@ -106,11 +106,10 @@ class RealClientsIT {
                 .address(new SodiumCrypto())
                 .revealText();
         assertSocksError("http://localhost:" + webPort, 2);
-        NETWORK.awaitDenialOf(nobody, VISITOR);
         assertSocksError("http://" + nobody + ":8080", 4);
         String closed = serve(HOST, "closed", FreePorts.next());
         assertSocksError("http://" + closed + ":8080", 5);
-        assertThat(curl("-i", "http://" + nobody).out()).contains("502 Bad Gateway", "not online");
+        assertThat(curl("-i", "http://" + nobody).out()).contains("502 Bad Gateway", "could not be found");
         assertThat(curl("http://" + closed).out()).contains("not a web site");
     }
 

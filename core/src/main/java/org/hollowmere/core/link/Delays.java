@@ -56,7 +56,7 @@ final class Delays {
     private int median;
     private int quartile;
     private int lastRoundsMedian;
-    private int lastRoundsSpread;
+    private long spreadAt = Long.MIN_VALUE;
 
     // The worst delay and whose it is, and the worst of any other subnet.
     private Peak slowest = Peak.NONE;
@@ -150,8 +150,11 @@ final class Delays {
         median = next < (medianMillis() == 0 ? LATE_FROM_MILLIS : MEDIAN_ENDS_AT_MILLIS) ? 0 : next;
         if (median > 0) lateAt = timers.now();
         int spread = sorted[sorted.length - 2] - sorted[0];
-        if (Math.min(spread, lastRoundsSpread) >= UNEVEN_FROM_MILLIS) unevenAt = timers.now();
-        lastRoundsSpread = spread;
+        if (spread >= UNEVEN_FROM_MILLIS) {
+            // Not only in a row, since a round of three votes often misses the prompt neighbours or the late ones.
+            if (timers.now() < spreadAt + COMMON_FADES_IN_MILLIS) unevenAt = timers.now();
+            spreadAt = timers.now();
+        }
         lastRoundsMedian = middle;
         countedAt = timers.now();
         votes.clear();

@@ -6,6 +6,8 @@ import org.hollowmere.core.time.Timers;
 /**
  * Notices that the router's own line makes round trips longer than a dial lasts, as a full modem does. The sign is a
  * response to a dial that was given up. Any neighbour can answer late, so that counts only while none answers promptly.
+ *
+ * <p>A router whose links stay open gives up no dial. So the round trips of those links are followed too, by the same rule.
  */
 final class LineDelay {
     /** An ordinary dial outlasts this. */
@@ -22,6 +24,8 @@ final class LineDelay {
     private final ExpiringMap<Long, Long> abandoned;
 
     private long patienceMillis;
+    private long patienceOfOpenLinks;
+    private long promptAckAt = Long.MIN_VALUE;
 
     LineDelay(Timers timers, LinkTable table, RouterId own) {
         this.timers = timers;
@@ -33,6 +37,19 @@ final class LineDelay {
     /** How long a round trip may take, or 0 if the line is not slow. */
     long patienceMillis() {
         return patienceMillis;
+    }
+
+    /** The same for an exchange on any link, new or open. */
+    long anyPatienceMillis() {
+        return Math.max(patienceMillis, patienceOfOpenLinks);
+    }
+
+    void onAcknowledged(LinkEnd link) {
+        if (!link.isDialler() || !link.isProven() || own.equals(link.dialled())) return;
+        int roundTrip = link.latestRoundTripMillis();
+        if (roundTrip < PROMPT_MILLIS) promptAckAt = timers.now();
+        if (roundTrip < PROMPT_MILLIS || promptAckAt < timers.now() - roundTrip)
+            patienceOfOpenLinks = patienceFor(roundTrip);
     }
 
     void onAbandoned(LinkEnd dial) {
@@ -59,6 +76,10 @@ final class LineDelay {
     }
 
     private void onRoundTrip(long millis) {
-        patienceMillis = millis < PROMPT_MILLIS ? 0 : Math.min(millis + MARGIN_MILLIS, Links.MAX_PATIENCE_MILLIS);
+        patienceMillis = patienceFor(millis);
+    }
+
+    private static long patienceFor(long roundTrip) {
+        return roundTrip < PROMPT_MILLIS ? 0 : Math.min(roundTrip + MARGIN_MILLIS, Links.MAX_PATIENCE_MILLIS);
     }
 }

@@ -48,6 +48,7 @@ final class ClientAssembly implements Assembly {
                 lower.saved().peers(),
                 savedGuards);
         if (profile.isVisitor()) proxies.drawCardsForOneVisit();
+        else proxies.drawCardsForAServer();
         if (lower.setup().config().sleeps()) proxies.leaveCardsForGuards();
         netDb = lower.newNetDb(FloodfillPolicy.NEVER, proxies, () -> Optional.ofNullable(backups()));
         var errand = profile == Unlisted.ERRAND

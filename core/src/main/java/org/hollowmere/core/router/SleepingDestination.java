@@ -272,12 +272,6 @@ final class SleepingDestination implements Destination {
                     lookups--;
                     lookup.answer.onFailed(reason);
                 }
-
-                @Override
-                public void onLapsed() {
-                    lookups--;
-                    lookup.answer.onLapsed();
-                }
             });
         }
 

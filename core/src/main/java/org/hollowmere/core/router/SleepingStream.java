@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link SleepingDestination}'s stream. It has no room until a call has tunnels, and then stands for one of that call's. */
 final class SleepingStream implements Stream {
     private static final int NO_ROOM_WANTED = Integer.MAX_VALUE;
+    private static final long WHOLE_TIME = -1;
 
     private final SleepingDestination destination;
     private final Address peer;
@@ -30,6 +31,7 @@ final class SleepingStream implements Stream {
     private long ackDueBy = Long.MIN_VALUE;
 
     private boolean promptReceipts;
+    private long patienceMillis = WHOLE_TIME;
     private boolean closing;
 
     SleepingStream(SleepingDestination destination, Address peer) {
@@ -107,6 +109,12 @@ final class SleepingStream implements Stream {
     }
 
     @Override
+    public void awaitRecordOnlyFor(long millis) {
+        patienceMillis = millis;
+        if (bound != null) bound.awaitRecordOnlyFor(millis);
+    }
+
+    @Override
     public void checkPeer() {
         if (bound != null) bound.checkPeer();
     }
@@ -175,6 +183,7 @@ final class SleepingStream implements Stream {
         bound = destination.bind(this);
         if (invitation != null) bound.useOnly(invitation);
         if (promptReceipts) bound.expectPromptReceipts();
+        if (patienceMillis != WHOLE_TIME) bound.awaitRecordOnlyFor(patienceMillis);
         return bound;
     }
 }

@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum Reason {
     BAD_ADDRESS,
     TOO_LARGE,
+    /** No record of the address came in time, though its owner may be online. Or hosts say that there is no such drop. */
     NOT_FOUND,
     NOT_READY,
     NO_CAPACITY,

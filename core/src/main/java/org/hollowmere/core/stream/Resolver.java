@@ -15,7 +15,7 @@ public interface Resolver {
     long UNCACHED = Long.MIN_VALUE;
 
     /**
-     * Answers exactly once, within about ten seconds (twice that if it joins a lookup that is then denied, and later while it
+     * Answers exactly once, within about ten seconds (later while it
      * {@linkplain Answer#isPatient is patient}), and never from inside this call. The lease set is fresh at the
      * moment of the answer and no longer, and has at least one lease. A cached one is used only if its version is above
      * {@code newerThan}; otherwise floodfills are asked, and their answer may be the same version again.
@@ -45,12 +45,7 @@ public interface Resolver {
             return null;
         }
 
-        /** NOT_FOUND means that a quorum of replicas said so. TIMEOUT and NOT_READY are inconclusive. */
+        /** No reason is conclusive. NOT_FOUND means only that the floodfills that were asked had no record. */
         void onFailed(Reason reason);
-
-        /** No record, but floodfills or the caller had it recently, so its owner may only be replacing tunnels. */
-        default void onLapsed() {
-            onFailed(Reason.TIMEOUT);
-        }
     }
 }

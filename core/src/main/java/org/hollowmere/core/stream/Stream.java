@@ -80,6 +80,12 @@ public interface Stream {
     default void expectPromptReceipts() {}
 
     /**
+     * For a caller that loses nothing by giving up: the stream ends with NOT_FOUND once floodfills have lacked its peer's
+     * record for so long. Otherwise it is looked for until the first message runs out of time.
+     */
+    default void awaitRecordOnlyFor(long millis) {}
+
+    /**
      * Ends the stream with TIMEOUT, unless something comes from its peer within the time of a message. It needs no room, and the
      * peer's application sees nothing of it.
      */

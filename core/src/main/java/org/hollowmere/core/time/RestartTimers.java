@@ -31,6 +31,9 @@ public final class RestartTimers {
 
     public static final long LOOKUP_TIMEOUT = 9_000;
 
+    /** For how long floodfills may lack a record while a person waits, as at a ping or in a browser. A message has its whole time. */
+    public static final long BRIEF_PATIENCE = 9_000;
+
     /** The longest pause between two lookups of a peer for which a message waits, even if the retry budget is spent. */
     public static final long MAX_LOOKUP_PAUSE = 3_000;
 

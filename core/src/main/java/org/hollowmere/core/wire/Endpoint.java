@@ -25,6 +25,14 @@ public record Endpoint(long high, long low, int port) implements Comparable<Endp
         return (isIpv4() ? out.flag(false).u32(low) : out.flag(true).i64(high).i64(low)).u16(port);
     }
 
+    public Endpoint withPort(int other) {
+        return new Endpoint(high, low, other);
+    }
+
+    public boolean hasAddressOf(Endpoint other) {
+        return high == other.high && low == other.low;
+    }
+
     public boolean isIpv4() {
         return high == 0 && low >>> 32 == 0xffff;
     }

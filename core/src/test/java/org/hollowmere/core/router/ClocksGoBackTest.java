@@ -28,11 +28,6 @@ class ClocksGoBackTest {
         public void onFailed(Reason reason) {
             answers.add(reason.code());
         }
-
-        @Override
-        public void onLapsed() {
-            answers.add("lapsed");
-        }
     };
 
     @Test

@@ -28,7 +28,6 @@ class DeadHotKeyTest {
     private static final class Answers implements Resolver.Answer {
         final List<Long> versions = new ArrayList<>();
         final List<Reason> failures = new ArrayList<>();
-        int lapsed;
 
         @Override
         public void onFound(LeaseSet leaseSet) {
@@ -40,13 +39,8 @@ class DeadHotKeyTest {
             failures.add(reason);
         }
 
-        @Override
-        public void onLapsed() {
-            lapsed++;
-        }
-
         int count() {
-            return versions.size() + failures.size() + lapsed;
+            return versions.size() + failures.size();
         }
     }
 
@@ -66,7 +60,7 @@ class DeadHotKeyTest {
         network.cutOff.add(host.endpoint);
         network.run(26_000);
         assertThat(requestsPerLookup(known)).as("for news").isLessThan(2.8);
-        assertThat(allAsk(NO_VERSION).lapsed).isEqualTo(readers.size());
+        assertThat(allAsk(NO_VERSION).failures.size()).isEqualTo(readers.size());
         assertThat(requestsPerLookup(NO_VERSION)).as("after a verdict").isLessThan(2.8);
 
         App returned = network.relays.getLast().host(celebrity.keys);
@@ -83,7 +77,7 @@ class DeadHotKeyTest {
         for (int second = 0; second < 10; second++) allAsk(known);
 
         long before = requests();
-        assertThat(allAsk(NO_VERSION).lapsed).isEqualTo(readers.size());
+        assertThat(allAsk(NO_VERSION).failures.size()).isEqualTo(readers.size());
         assertThat((double) (requests() - before) / readers.size())
                 .as("three fronts, and not six homes")
                 .isLessThan(4.5);
@@ -152,7 +146,7 @@ class DeadHotKeyTest {
         for (int round = 0; round < rounds; round++) allAsk(newerThan);
         long before = requests();
         for (int round = 0; round < rounds; round++) {
-            assertThat(allAsk(newerThan).lapsed).isEqualTo(readers.size());
+            assertThat(allAsk(newerThan).failures.size()).isEqualTo(readers.size());
         }
         return (double) (requests() - before) / (rounds * readers.size());
     }

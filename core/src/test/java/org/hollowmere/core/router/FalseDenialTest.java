@@ -23,36 +23,40 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An address that is online is not called absent. */
+/** What is sent to an address that is online does not fail for want of its record. */
 @Tag("slow")
 final class FalseDenialTest {
-    private final VirtualNetwork network = new VirtualNetwork(12, 12);
+    private VirtualNetwork network = new VirtualNetwork(12, 12);
     private final Seed keys = Seed.generate(network.random);
     private final Address address = keys.address(network.crypto);
     private final Readers.Invited ada = new Readers.Invited("ada", Seed.generate(network.random));
     private final Readers.Invited ben = new Readers.Invited("ben", Seed.generate(network.random));
-    private final List<Object> answers = new ArrayList<>();
 
     @Test
-    void toThoseWhoAskOnceItIsReadyWhileEarlierLookupsAreOpen() {
+    void notForThoseWhoAskOnceItIsReadyWhileEarlierLookupsAreOpen() throws Refused {
         Machine far = network.relays.getLast();
         far.becomePersonalRouter();
         hearLate(far);
         App reader = far.hostUnpublished();
         network.run(60_000);
+        var sites = new ArrayList<App>();
         for (int draw = 0; draw < 10; draw++) {
             Seed fresh = Seed.generate(network.random);
             for (int early = 0; early < 15 * draw; early++, network.run(20))
-                lookUp(reader, fresh.address(network.crypto), new ArrayList<>());
+                lookUp(reader, fresh.address(network.crypto));
             App site = network.relays.get(draw).open(fresh);
+            sites.add(site);
             for (int asked = 0; asked < 40; network.run(20)) {
-                boolean counts = site.destination().isReady();
-                lookUp(reader, site.destination().address(), counts ? answers : new ArrayList<>());
-                if (counts) asked++;
+                if (site.destination().isReady()) {
+                    reader.visit(site.destination().address());
+                    asked++;
+                } else {
+                    lookUp(reader, site.destination().address());
+                }
             }
         }
-        network.runUntil(() -> answers.size() == 400);
-        assertThat(answers).filteredOn(Reason.class::isInstance).isEmpty();
+        network.runUntil(() -> reader.deliveredAt.size() + reader.failures.size() == 400);
+        assertThat(sites).allMatch(site -> site.received.size() == 40);
     }
 
     @Test
@@ -68,6 +72,8 @@ final class FalseDenialTest {
         network.run(10_000);
 
         assertThat(site.readers).containsExactly("ada", "ada");
+        network.run(50_000);
+        assertThat(site.readers).hasSize(2);
         assertThat(visitor.failureReasons).containsExactly(Reason.NOT_FOUND, Reason.NOT_FOUND);
     }
 
@@ -96,21 +102,25 @@ final class FalseDenialTest {
     }
 
     @Test
-    void norAcrossAPartitionOfOverTenMinutes() {
-        assertNotDeniedAcrossACut(6, 780_000);
+    void norAcrossAPartitionOfOverTenMinutes() throws Refused {
+        assertArrivesIfTheCutEndsInTime(6, 780_000);
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/not-found-in-a-partition.md")
-    void norOnTheLargerSideOfOne() {
-        assertNotDeniedAcrossACut(3, 150_000);
+    void norOnTheLargerSideOfOne() throws Refused {
+        assertArrivesIfTheCutEndsInTime(3, 150_000);
+    }
+
+    @Test
+    void norOnTheSmallerSide() throws Refused {
+        assertArrivesIfTheCutEndsInTime(8, 150_000);
     }
 
     /** The owner's renewals are stale when they arrive, as those of the busiest router are on full cores. */
     @Test
-    void norWhileRoutersAreTooLateForItsRenewals() {
+    void norWhileRoutersAreTooLateForItsRenewals() throws Refused {
         Machine owner = network.relays.getFirst();
-        owner.host(keys);
+        App site = owner.host(keys);
         App reader = network.relays.getLast().hostUnpublished();
         for (int second = 0; second < 110; second++, network.run(1_000)) {
             for (List<Machine> machines : List.of(network.floodfills, network.relays)) {
@@ -120,38 +130,60 @@ final class FalseDenialTest {
             if (second > 10) network.uplinkDelays.put(owner.endpoint, 30_000);
         }
         network.uplinkDelays.keySet().retainAll(Set.of(owner.endpoint));
-        for (int ask = 0; ask < 5; ask++, network.run(5_000)) lookUp(reader, address, answers);
-        assertThat(answers).isNotEmpty().doesNotContain(Reason.NOT_FOUND);
+        assertArrivesOnceTroubleEnds(reader, site, network.uplinkDelays::clear);
     }
 
     @Test
-    void norWhenItsRenewalsHaveBeenLostForUnderAMinute() {
-        assertNotDeniedAfterLostRenewalsAt(Duration.ofHours(12));
+    void norWhenItsRenewalsHaveBeenLostForUnderAMinute() throws Refused {
+        assertArrivesAfterLostRenewals(Duration.ofHours(12), 36_000);
     }
 
     @Test
-    void norIfThatMinuteSpansMidnight() {
-        assertNotDeniedAfterLostRenewalsAt(Duration.ofHours(24));
+    void norIfThatMinuteSpansMidnight() throws Refused {
+        assertArrivesAfterLostRenewals(Duration.ofHours(24), 36_000);
     }
 
-    private void assertNotDeniedAfterLostRenewalsAt(Duration timeOfDay) {
+    @Test
+    void norWhenTheyHaveBeenLostForLonger() throws Refused {
+        assertArrivesAfterLostRenewals(Duration.ofHours(12), 90_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/waiting-person-is-told-not-found.md", withExceptions = AssertionError.class)
+    void norIsAPersonWhoWaitsToldSoWhileRenewalsAreLost() throws Refused {
+        Machine owner = network.relays.getFirst();
+        owner.host(keys);
+        App reader = network.relays.getLast().hostUnpublished();
+        network.cutOff.add(owner.endpoint);
+        network.run(36_000);
+        reader.visit(address);
+        network.run(15_000);
+
+        assertThat(reader.failureReasons).doesNotContain(Reason.NOT_FOUND);
+    }
+
+    private void assertArrivesAfterLostRenewals(Duration timeOfDay, long lostMillis) throws Refused {
+        long at = approach(timeOfDay);
+        Machine owner = network.relays.getFirst();
+        App site = owner.host(keys);
+        App reader = network.relays.getLast().hostUnpublished();
+        network.run(at - 31_000 - network.wallClock());
+        network.cutOff.add(owner.endpoint);
+        network.run(lostMillis);
+        assertArrivesOnceTroubleEnds(reader, site, network.cutOff::clear);
+    }
+
+    /** Restarts the network three minutes before that time, which it returns. */
+    private long approach(Duration timeOfDay) {
         long at =
                 VirtualNetwork.EPOCH - VirtualNetwork.EPOCH % Duration.ofDays(1).toMillis() + timeOfDay.toMillis();
         network.suspend(at - 180_000 - network.wallClock());
         network.floodfills.forEach(Machine::restart);
         network.relays.forEach(Machine::restart);
-        Machine owner = network.relays.getFirst();
-        owner.host(keys);
-        App reader = network.relays.getLast().hostUnpublished();
-        network.run(at - 31_000 - network.wallClock());
-        network.cutOff.add(owner.endpoint);
-        network.run(36_000);
-        lookUp(reader, address, answers);
-        network.run(15_000);
-        assertThat(answers).containsExactly(Reason.TIMEOUT);
+        return at;
     }
 
-    private void assertNotDeniedAcrossACut(int ofEachKindWithOwner, long millis) {
+    private void assertArrivesIfTheCutEndsInTime(int ofEachKindWithOwner, long millis) throws Refused {
         App site = network.relays.getFirst().host(keys);
         App reader = network.relays.getLast().hostUnpublished();
         var west = new HashSet<Endpoint>();
@@ -160,12 +192,19 @@ final class FalseDenialTest {
             machines.forEach(machine -> hearOnlyOwnSide(machine, west));
         }
         network.run(millis);
-        for (int ask = 0; ask < 5; ask++, network.run(5_000))
-            lookUp(reader, site.destination().address(), answers);
-        assertThat(answers).doesNotContain(Reason.NOT_FOUND);
+        assertArrivesOnceTroubleEnds(reader, site, west::clear);
     }
 
-    /** Denials are then still on their way when the record has been acknowledged. */
+    private void assertArrivesOnceTroubleEnds(App reader, App site, Runnable endTrouble) throws Refused {
+        for (int ask = 0; ask < 5; ask++, network.run(3_000))
+            reader.sendWhenThereIsRoom(reader.connect(site), new byte[1]);
+        endTrouble.run();
+        network.run(50_000);
+        assertThat(reader.failureReasons).isEmpty();
+        assertThat(site.received).hasSize(5);
+    }
+
+    /** Empty answers are then still on their way when the record has been acknowledged. */
     private void hearLate(Machine machine) {
         var line = new ArrayDeque<VirtualNetwork.Packet>();
         network.settle(machine.endpoint, new VirtualNetwork.Resident() {
@@ -213,17 +252,13 @@ final class FalseDenialTest {
         stream.send(new Message(new byte[1]));
     }
 
-    private static void lookUp(App reader, Address address, List<Object> answers) {
+    private static void lookUp(App reader, Address address) {
         reader.destination().resolve(address, Resolver.UNCACHED, new Resolver.Answer() {
             @Override
-            public void onFound(LeaseSet leaseSet) {
-                answers.add(leaseSet.version());
-            }
+            public void onFound(LeaseSet leaseSet) {}
 
             @Override
-            public void onFailed(Reason reason) {
-                answers.add(reason);
-            }
+            public void onFailed(Reason reason) {}
         });
     }
 }

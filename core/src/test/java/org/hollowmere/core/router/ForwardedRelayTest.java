@@ -14,7 +14,6 @@ import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay at home, whose NAT gives its outgoing flows other ports than the one that it listens on. */
 @Tag("slow")
@@ -25,9 +24,6 @@ class ForwardedRelayTest {
     private final Endpoint outside = network.newSubnet();
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/forwarded-relay-is-called-unreachable.md",
-            withExceptions = AssertionError.class)
     void itRelaysAtItsForwardedPortIfEachFlowGetsAnother() {
         Home home = new Home(outside, peer -> MAPPED_PORT + (peer.hashCode() & 0xfff), outside.port());
         network.run(30_000);
@@ -37,9 +33,6 @@ class ForwardedRelayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/forwarded-relay-is-called-unreachable.md",
-            withExceptions = AssertionError.class)
     void andIfAllGetTheSameOther() {
         Home home = new Home(outside, _ -> MAPPED_PORT, outside.port());
         network.run(30_000);
@@ -54,7 +47,7 @@ class ForwardedRelayTest {
         network.run(30_000);
 
         assertThat(home.verdict()).isEqualTo(Reachability.REACHABLE);
-        network.runUntil(() -> isListed(home, withPort(outside, MAPPED_PORT)));
+        network.runUntil(() -> isListed(home, outside.withPort(MAPPED_PORT)));
     }
 
     @Test
@@ -67,9 +60,6 @@ class ForwardedRelayTest {
 
     /** The neighbour listens on the same port number, which the NAT forwards to the first. */
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/forwarded-relay-is-called-unreachable.md",
-            withExceptions = AssertionError.class)
     void aNeighbourBehindTheSameNatDoesNotTakeItsPlace() {
         Home first = new Home(outside, peer -> MAPPED_PORT + (peer.hashCode() & 0xfff), outside.port());
         network.runUntil(() -> isListed(first, outside));
@@ -146,15 +136,11 @@ class ForwardedRelayTest {
         private void send(Endpoint to, byte[] packet, int length) {
             int port = flows.computeIfAbsent(to, portOfNewFlow::applyAsInt);
             listenAt(port);
-            network.send(withPort(address, port), to, packet, length);
+            network.send(address.withPort(port), to, packet, length);
         }
 
         private void listenAt(int port) {
-            network.forward(withPort(address, port), this);
+            network.forward(address.withPort(port), this);
         }
-    }
-
-    private static Endpoint withPort(Endpoint endpoint, int port) {
-        return new Endpoint(endpoint.high(), endpoint.low(), port);
     }
 }

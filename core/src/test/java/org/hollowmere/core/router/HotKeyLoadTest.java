@@ -32,11 +32,6 @@ class HotKeyLoadTest {
         public void onFailed(Reason reason) {
             throw new IllegalStateException(reason.code());
         }
-
-        @Override
-        public void onLapsed() {
-            throw new IllegalStateException("lapsed");
-        }
     }
 
     @Test

@@ -19,7 +19,6 @@ class ManyCardsTest {
     private final App visitor = network.floodfills.getFirst().hostUnpublished();
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/new-server-is-not-found.md", withExceptions = AssertionError.class)
     void itsAddressesAreFoundOnceTheyAreReady() throws Refused {
         assertFoundOnceReady(Stream.generate(this::newServer).limit(4).toList());
     }
@@ -55,7 +54,7 @@ class ManyCardsTest {
                 .toList();
         for (App site : sites) {
             network.runUntil(site.destination()::isReady);
-            visitor.sendWhenThereIsRoom(visitor.connect(site), new byte[1]);
+            visitor.visit(site.destination().address());
         }
         network.run(15_000);
         assertThat(visitor.failureReasons).isEmpty();

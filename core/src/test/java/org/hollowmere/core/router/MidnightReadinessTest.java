@@ -11,7 +11,6 @@ import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class MidnightReadinessTest {
@@ -21,7 +20,6 @@ class MidnightReadinessTest {
 
     /** Readers use only today's key, whose replicas have all just died. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/ready-by-tomorrows-key.md", withExceptions = AssertionError.class)
     void anOwnerIsNotReadyByTomorrowsKeyAlone() throws Malformed {
         long midnight = approach(Duration.ofHours(24));
         long today = DailyKeys.day(midnight - 1);

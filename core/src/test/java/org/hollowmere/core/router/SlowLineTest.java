@@ -50,9 +50,6 @@ class SlowLineTest {
 
     /** Its links to its guards stay open, so it gives up no dial that could show the delay. */
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/line-that-slows-never-gets-the-time.md",
-            withExceptions = AssertionError.class)
     void aServerGetsTheTimeAgainOnALineThatHasSlowedSinceItsStart() throws Refused {
         machine.becomeHiddenServer();
         App site = machine.host();

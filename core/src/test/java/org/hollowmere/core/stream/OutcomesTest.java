@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
+import org.hollowmere.core.time.OutcomeDeadline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,8 +57,20 @@ class OutcomesTest {
     }
 
     @Test
-    void anAddressThatNobodyHostsFailsAfterOneLookup() {
+    void anAddressThatNobodyHostsFailsWhenItsMessageRunsOutOfTime() {
         Stream nowhere = alice.app().connect(Seed.generate(world.random).address(world.crypto));
+        Letter letter = alice.app().send(nowhere, 100);
+        world.run(OutcomeDeadline.HAND_OVER_WITHIN_MILLIS);
+        assertThat(letter.outcome).isNull();
+        world.run(OutcomeDeadline.FAIL_AFTER_MILLIS - OutcomeDeadline.HAND_OVER_WITHIN_MILLIS);
+        assertFailed(letter, Outcome.NOT_DELIVERED, Reason.NOT_FOUND);
+        assertThat(alice.app().closedFor(nowhere)).isEqualTo(Reason.NOT_FOUND);
+    }
+
+    @Test
+    void orAfterOneLookupForACallerWithNoPatience() {
+        Stream nowhere = alice.app().connect(Seed.generate(world.random).address(world.crypto));
+        nowhere.awaitRecordOnlyFor(0);
         Letter letter = alice.app().send(nowhere, 100);
         world.run(world.lookupMillis);
         assertFailed(letter, Outcome.NOT_DELIVERED, Reason.NOT_FOUND);

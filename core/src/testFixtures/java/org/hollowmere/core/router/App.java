@@ -19,6 +19,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.tunnel.cell.Notice;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.tunnel.client.Tunnels;
@@ -41,7 +42,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     final List<Long> announced = new ArrayList<>();
     final List<Long> deliveredAt = new ArrayList<>();
     final List<Outcome> failures = new ArrayList<>();
-    final List<Reason> failureReasons = new ArrayList<>();
+    public final List<Reason> failureReasons = new ArrayList<>();
     final List<Reason> closeReasons = new ArrayList<>();
     final Set<Stream> heardOn = new LinkedHashSet<>();
     final Set<Stream> openStreams = new LinkedHashSet<>();
@@ -95,6 +96,13 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
 
     public Stream connect(App peer) throws Refused {
         return destination().connect(peer.destination().address());
+    }
+
+    /** Sends a byte on a new stream, with the patience of a ping or a browser. */
+    public void visit(Address address) throws Refused {
+        Stream stream = destination().connect(address);
+        stream.awaitRecordOnlyFor(RestartTimers.BRIEF_PATIENCE);
+        sendWhenThereIsRoom(stream, new byte[1]);
     }
 
     /** What a new stream would be told of the peer. */

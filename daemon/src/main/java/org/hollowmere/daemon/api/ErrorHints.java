@@ -86,7 +86,7 @@ public final class ErrorHints {
             case BAD_ADDRESS -> "No destination can have that address. Copy it again.";
             case TOO_LARGE -> "A message holds at most 1 MiB. Split it into several.";
             case NOT_FOUND ->
-                "That address is not online. Check it, or try again when its owner's router is running."
+                "That address could not be found. Check it, or try again later: its router may be off, cut off or overloaded."
                         + " A private site needs an invitation.";
             case NOT_READY ->
                 "The router lacks working tunnels or the network's time, or is stopping. `hollowmere status` says more.";

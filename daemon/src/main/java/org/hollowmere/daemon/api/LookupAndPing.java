@@ -19,7 +19,9 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timer;
+import org.hollowmere.node.PatientLookup;
 import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
 
@@ -141,6 +143,7 @@ final class LookupAndPing implements Destination.Listener {
             Destination from, Address address, Optional<SiteInvitation> invitation, ApiReply reply, long askedAt) {
         try {
             Stream stream = from.connect(address);
+            stream.awaitRecordOnlyFor(RestartTimers.BRIEF_PATIENCE);
             invitation.ifPresent(stream::useOnly);
             pings.start(stream, reply, askedAt);
         } catch (Refused e) {

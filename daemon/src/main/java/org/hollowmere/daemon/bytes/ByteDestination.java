@@ -20,9 +20,11 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.node.Opener;
+import org.hollowmere.node.PatientLookup;
 import org.hollowmere.node.Reactor;
 
 /** A destination whose streams carry bytes or datagrams. */
@@ -77,12 +79,17 @@ public final class ByteDestination {
 
     /** Nothing is sent until the stream is spliced, so that the first bytes can travel with the session init. */
     public ByteStream connect(Address peer, Ports ports) throws Refused {
-        return admit(destination.connect(peer), ports, true);
+        Stream stream = destination.connect(peer);
+        stream.awaitRecordOnlyFor(RestartTimers.BRIEF_PATIENCE);
+        return admit(stream, ports, true);
     }
 
     /** Joins the lookup of a connection that was just started. If the lookup fails, the connection reports why. */
     public void whenFound(Address peer, Runnable found) {
-        destination.resolve(peer, ANY_VERSION, new Resolver.Answer() {
+        Consumer<Resolver.Answer> search = answer -> {
+            if (!closed) destination.resolve(peer, ANY_VERSION, answer);
+        };
+        PatientLookup.start(reactor, search, new Resolver.Answer() {
             @Override
             public void onFound(LeaseSet leaseSet) {
                 found.run();
@@ -114,7 +121,7 @@ public final class ByteDestination {
                 failed.accept(
                         switch (failure) {
                             case NOT_FOUND -> Reason.NOT_FOUND;
-                            case LAPSED, TIMEOUT -> Reason.TIMEOUT;
+                            case TIMEOUT -> Reason.TIMEOUT;
                             case NOT_READY -> Reason.NOT_READY;
                         });
             }

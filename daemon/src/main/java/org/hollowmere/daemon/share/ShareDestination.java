@@ -17,6 +17,7 @@ import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.store.platform.Futures;
@@ -79,7 +80,9 @@ final class ShareDestination implements Destination.Listener {
 
     private Optional<Channel> dial(Address peer) {
         try {
-            Channel channel = add(destination.connect(peer), SENDERS_SILENCE);
+            Stream stream = destination.connect(peer);
+            stream.awaitRecordOnlyFor(RestartTimers.BRIEF_PATIENCE);
+            Channel channel = add(stream, SENDERS_SILENCE);
             maybeHeard.incrementAndGet();
             return Optional.of(channel);
         } catch (Refused _) {

@@ -32,7 +32,8 @@ final class ErrorPage {
             case BAD_ADDRESS ->
                 "The address is mistyped. Copy it again. A site's address ends in .hollow: a drop's only takes mail.";
             case NOT_FOUND ->
-                "The site is not online, or is only for invited readers. Check the address, or try again later.";
+                "The site could not be found just now. It may be switched off, cut off, or only for invited readers."
+                        + " Check the address, or try again later.";
             case PEER_RESTARTED -> "The site has just restarted. Try again.";
             case NOT_READY ->
                 "Your router has not joined the network yet, or is stopping. <code>hollowmere status</code> says why.";

@@ -43,7 +43,7 @@ public final class Timeline {
     private final List<List<Spell>> spells = new ArrayList<>();
     private final Table kills;
     private final int[] hosts;
-    private final Map<Integer, List<Integer>> hostsOfSlots = new HashMap<>();
+    private final Map<Integer, List<Integer>> slotsOfAddress = new HashMap<>();
     private final int[] upBySecond;
     private final long end;
 
@@ -65,10 +65,10 @@ public final class Timeline {
 
         Table slots = network.of(Kind.SLOT);
         for (int row = 0; row < slots.size(); row++) {
-            List<Integer> group =
-                    hostsOfSlots.computeIfAbsent(slots.getInt(row, Kind.SLOT.column("first")), _ -> new ArrayList<>());
-            group.add(hosts[slots.who(row)]);
-            hostsOfSlots.put(slots.who(row), group);
+            List<Integer> group = slotsOfAddress.computeIfAbsent(
+                    slots.getInt(row, Kind.SLOT.column("first")), _ -> new ArrayList<>());
+            group.add(slots.who(row));
+            slotsOfAddress.put(slots.who(row), group);
         }
         upBySecond = new int[(int) (end / 1000) + 1];
         Arrays.parallelSetAll(upBySecond, this::countUp);
@@ -92,7 +92,12 @@ public final class Timeline {
 
     /** The routers that serve the destination's address: its own, and those of any other slots. */
     public List<Integer> hostsOfAddress(int destination) {
-        return hostsOfSlots.getOrDefault(destination, List.of(hosts[destination]));
+        return slotsOf(destination).stream().map(this::hostOf).toList();
+    }
+
+    /** The destinations that have its address, itself included. */
+    List<Integer> slotsOf(int destination) {
+        return slotsOfAddress.getOrDefault(destination, List.of(destination));
     }
 
     /**
@@ -126,6 +131,15 @@ public final class Timeline {
     /** Whether the router was down, paused, cut off or hostile at any time in the span. */
     public boolean isDisturbed(int router, long from, long to) {
         return any(router, from, to, spell -> spell.trouble != Trouble.YOUNG);
+    }
+
+    /** When the last such time before {@code t} ended. */
+    long undisturbedSince(int router, long t) {
+        return spells.get(router).stream()
+                .filter(spell -> spell.trouble != Trouble.YOUNG && spell.until <= t)
+                .mapToLong(Spell::until)
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     /** Whether such a time began or ended in the span. */

@@ -108,8 +108,7 @@ public enum Kind {
     MACHINE(
             Subject.HOST,
             Arrays.stream(Gauge.values()).map(gauge -> number(code(gauge))).toArray(Field[]::new)),
-    RENEWED(Subject.DESTINATION),
-    DENIED(Subject.DESTINATION, number("target"), number("took_ms"));
+    RENEWED(Subject.DESTINATION);
 
     /** The columns that every row starts with. */
     public static final int WHO = 0;

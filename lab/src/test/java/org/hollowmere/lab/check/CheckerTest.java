@@ -278,53 +278,55 @@ class CheckerTest {
 
     @Test
     void catchesNotFoundOfAPublishedAddress() throws IOException {
-        run.add(Kind.RENEWED, 9, -29_000);
-        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
-        assertStories("absence", "was told that destination 9 (router 9) is not online");
+        run.add(Kind.RENEWED, 9, 12_000);
+        failAsNotFound();
+        assertStories("absence", "failed as not_found, though floodfills had acknowledged the record of destination 9");
     }
 
     @Test
     void alsoJustAfterARestart() throws IOException {
-        restart(9, -4_000);
-        run.add(Kind.RENEWED, 9, -1);
-        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
-        run.add(Kind.PROBED, 9, 2_000);
-        assertStories("absence", "is not online");
+        restart(9, 33_000);
+        run.add(Kind.RENEWED, 9, 36_000);
+        run.add(Kind.PROBED, 9, 55_000);
+        failAsNotFound();
+        assertStories("absence", "failed as not_found");
     }
 
     @Test
-    void andOfOneWhoseRenewalsAreLost() throws IOException {
-        run.add(Kind.RENEWED, 9, -100_000);
-        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
-        assertStories("absence", "It was (unrenewed)");
-    }
-
-    @Test
-    void andOfOneThatWasCutOffUntilJustNow() throws IOException {
-        run.add(Kind.RENEWED, 9, -100_000);
-        run.add(Kind.ISOLATED, 9, -90_000, -1);
-        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
-        assertStories("absence", "It was (just_back)");
-    }
-
-    @Test
-    void andWhenItsReaderIsCutOff() throws IOException {
-        run.add(Kind.RENEWED, 9, -1_000);
-        run.add(Kind.ISOLATED, 1, -90_000, 90_000);
-        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
-        assertStories("absence", "It was (reader_cut_off)");
+    void andJustAfterEitherEndWasCutOff() throws IOException {
+        run.add(Kind.ISOLATED, 1, -90_000, 35_000);
+        run.add(Kind.ISOLATED, 9, -90_000, 35_000);
+        run.add(Kind.RENEWED, 9, 36_000);
+        failAsNotFound();
+        assertStories("absence", "failed as not_found");
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 200000, 1", "-1000, -500, 0"})
-    void butNotOfOneThatIsNewOrDead(long renewedAt, long killedAt, int excused) throws IOException {
+    @CsvSource({"11999, 5, absence_unrenewed", "36001, 5, absence_not_yet_published", "36000, 1, absence_sender_cut_off"
+    })
+    void butCountsItAsExcusedIfThereWasNoRecordToGet(long renewedAt, int cutOff, String excuse) throws IOException {
         run.add(Kind.RENEWED, 9, renewedAt);
-        history.killed(killedAt, 9);
-        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
+        run.add(Kind.ISOLATED, cutOff, 0, 90_000);
+        failAsNotFound();
         JsonNode report = run.report();
         assertThat(report.get("stories")).isEmpty();
+        assertThat(report.at("/excused/" + excuse).asInt()).isOne();
+    }
+
+    @Test
+    void andAsRightIfItsRouterHasDied() throws IOException {
+        run.add(Kind.RENEWED, 9, 36_000);
+        history.killed(44_000, 9);
+        failAsNotFound();
+        JsonNode report = run.report();
+        assertThat(report.get("stories")).isEmpty();
+        assertThat(report.get("excused")).isEmpty();
         assertThat(report.at("/checked/absence").asInt()).isOne();
-        assertThat(report.at("/excused/absence_starting").asInt()).isEqualTo(excused);
+    }
+
+    private void failAsNotFound() {
+        accept(0, 1);
+        history.failed(52_000, 0, 0, NOT_DELIVERED, Reason.NOT_FOUND);
     }
 
     private void endConversations(int failed, Reason reason, int delivered) {

@@ -54,6 +54,9 @@ public final class StreamNetwork implements RpcTransport {
     private static final long NOT_FOUND = Long.MIN_VALUE;
     private static final long SAMPLE_EVERY_MILLIS = 1_000;
 
+    /** A call goes on with the group's other hosts, and its caller tries this one again. */
+    private static final long RECORD_PATIENCE_MILLIS = 500;
+
     private final RouterLoop loop;
     private final Destination destination;
     private final @Nullable Server server;
@@ -181,7 +184,7 @@ public final class StreamNetwork implements RpcTransport {
         loop.execute(destination::close);
     }
 
-    /** Our calls cannot get out, and floodfills have not said that it is gone. */
+    /** Our calls cannot get out, and its record was not missing. */
     private boolean isHeldBack(Address peer) {
         long lately = loop.now() - timeouts().straggler().toMillis();
         long heard = heardAt.getOrDefault(peer, lately);
@@ -254,6 +257,7 @@ public final class StreamNetwork implements RpcTransport {
             try {
                 if (stream == null) {
                     stream = destination.connect(peer);
+                    stream.awaitRecordOnlyFor(RECORD_PATIENCE_MILLIS);
                     channels.put(stream, this);
                     sampledBytes = 0;
                 }

@@ -16,6 +16,7 @@ import org.hollowmere.core.netdb.record.NetDbRequest;
 import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.netdb.record.ReturnAddress;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.client.PathConflicts;
 import org.hollowmere.core.tunnel.client.TraceTag;
@@ -43,8 +44,7 @@ final class AliasLookup {
     private final long startedAt;
     private int rounds;
     private long today;
-    private long position;
-    /** Only these can deny the alias. The others hold it only if the owner could not reach these. */
+    /** Only the answers of these can end the lookup. The others hold it only if the owner could not reach these. */
     private List<RouterInfo> nearest = List.of();
 
     AliasLookup(
@@ -71,8 +71,8 @@ final class AliasLookup {
     }
 
     private void round() {
-        if (rounds > 1 && isDenied()) {
-            fail(LookupClient.Failure.NOT_FOUND);
+        if (rounds > 1 && 2 * denials(nearest) > nearest.size()) {
+            endOrAskAgain();
         } else if (env.now() - startedAt >= GIVE_UP_MILLIS) {
             fail(rounds == 0 ? LookupClient.Failure.NOT_READY : LookupClient.Failure.TIMEOUT);
         } else {
@@ -83,11 +83,15 @@ final class AliasLookup {
         }
     }
 
-    private boolean isDenied() {
-        // Those that have just become the nearest may have said no while they were not.
-        return table.isSettledAround(position)
-                && 2 * denials(nearest) > nearest.size()
-                && ReplicaOrder.isDeniedInCommon(table, position, nearest, replica -> saidNo.contains(replica.id()));
+    /** Floodfills that have just started, or just become the nearest, may be about to get the entry. */
+    private void endOrAskAgain() {
+        long left = startedAt + RestartTimers.BRIEF_PATIENCE - env.now();
+        if (left <= 0) {
+            fail(LookupClient.Failure.NOT_FOUND);
+        } else {
+            saidNo.clear();
+            timer.after(Math.min(left, RestartTimers.MAX_LOOKUP_PAUSE));
+        }
     }
 
     private long denials(List<RouterInfo> among) {
@@ -99,7 +103,7 @@ final class AliasLookup {
         if (day != today) saidNo.clear();
         today = day;
         var slot = AliasSlot.of(env.crypto(), alias, day);
-        position = slot.revealPrefix();
+        long position = slot.revealPrefix();
         List<RouterInfo> replicas = tunnelRpc.nearestForLookup(
                 table, position, rounds == 0 ? Replication.REPLICAS : AliasPublisher.MAX_REPLICAS);
         nearest = replicas.subList(0, Math.min(Replication.REPLICAS, replicas.size()));
@@ -129,6 +133,6 @@ final class AliasLookup {
         }
         // A full slot may have had no room for the true entry.
         boolean denies = entries.size() < AliasSlot.MAX_ENTRIES && day == today;
-        if (denies && table.isSettledAround(position)) saidNo.add(replica.id());
+        if (denies) saidNo.add(replica.id());
     }
 }

@@ -13,18 +13,18 @@ import org.hollowmere.core.time.Timers;
  * refill: so many may be unanswered as were answered in the last second, and a few more. It therefore grows to what the
  * tunnels and floodfills carry, and silence never raises it.
  *
- * <p>It is a multilevel feedback queue. A record mostly takes one request and a denial eight, so lookups that have met
+ * <p>It is a multilevel feedback queue. A record mostly takes one request and an absent one eight, so lookups that have met
  * fewer misses go first. Among equals the oldest does, so that some finish and not all are late.
  */
 final class LookupQueue {
-    /** Enough for a few denials, or for twenty first contacts with their hedges. */
+    /** Enough for a few absent records, or for twenty first contacts with their hedges. */
     static final int FIRST_REQUESTS = 64;
 
     /** Little more than a round trip, so the requests that wait in some queue do not time out there. */
     private static final long REFILL_SPAN_MILLIS = 1_000;
 
     /** One replica often lacks a record that exists. */
-    private static final int MISSES_OF_A_DENIAL = 2;
+    private static final int MISSES_IF_ABSENT = 2;
     /** In a small network so may three. From the second miss on, each request is taken to be another. */
     private static final int MISSES_TO_COME_LAST = 4;
 
@@ -59,6 +59,12 @@ final class LookupQueue {
             serving.noLaterThan(timers.now() + POLL_MILLIS);
         }
 
+        /** For an address that had no record a moment ago. Before it first asks. */
+        void comeLast() {
+            assert !isWaiting();
+            misses = MISSES_TO_COME_LAST;
+        }
+
         boolean isWaiting() {
             return waitingSince != Timers.NEVER;
         }
@@ -71,13 +77,13 @@ final class LookupQueue {
         void onAsked() {
             leave();
             unanswered++;
-            if (misses >= MISSES_OF_A_DENIAL) misses = Math.min(misses + 1, MISSES_TO_COME_LAST);
+            if (misses >= MISSES_IF_ABSENT) misses = Math.min(misses + 1, MISSES_TO_COME_LAST);
         }
 
         /** A floodfill has answered, without a record that is of use. */
         void onMiss() {
             boolean waits = waiting.remove(this);
-            if (misses < MISSES_OF_A_DENIAL) misses++;
+            if (misses < MISSES_IF_ABSENT) misses++;
             if (waits) waiting.add(this);
         }
     }
@@ -132,7 +138,7 @@ final class LookupQueue {
             next.onTurn.run();
         }
         if (waiting.isEmpty()) return;
-        if (waiting.first().misses < MISSES_OF_A_DENIAL) onWaiting.accept(timers.now() - waiting.first().waitingSince);
+        if (waiting.first().misses < MISSES_IF_ABSENT) onWaiting.accept(timers.now() - waiting.first().waitingSince);
         serving.after(served == MAX_SERVED_AT_ONCE ? 1 : POLL_MILLIS);
     }
 }

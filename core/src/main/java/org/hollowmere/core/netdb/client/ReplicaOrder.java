@@ -6,7 +6,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
-import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.tunnel.path.RelayRoles;
 
@@ -15,11 +14,10 @@ import org.hollowmere.core.tunnel.path.RelayRoles;
  *
  * <p>In a small table, routers can disagree for good about whom to skip, since each places the roles by the relays that it
  * knows. But each skips only floodfills below some position. So the order starts with a few <i>common replicas</i> among
- * the highest, which follow from the table alone, and only they can prove a record absent.
+ * the highest, which follow from the table alone.
  */
 public final class ReplicaOrder {
-    /** If this many hold a record, the other replicas cannot form a quorum to deny it. */
-    private static final int SHARED = Replication.REPLICAS - Replication.DENIALS_NEEDED + 1;
+    private static final int SHARED = 3;
 
     /** From this many subnets on, relay roles keep floodfills from being drawn as guards. */
     private static final int LARGE_TABLE = 64;
@@ -31,21 +29,6 @@ public final class ReplicaOrder {
 
     public static boolean isLarge(FloodfillTable table) {
         return table.subnetCount() >= LARGE_TABLE;
-    }
-
-    /**
-     * Whether most of the common replicas deny a record. A quorum of the others may all be floodfills that its owner skips.
-     * In a large table nobody skips any by role, so all replicas are common.
-     *
-     * @param inOrder the reader's choice. What it skips by role is lower than the rest, so an owner needs that least.
-     */
-    static boolean isDeniedInCommon(
-            FloodfillTable table, long position, List<RouterInfo> inOrder, Predicate<RouterInfo> denies) {
-        if (isLarge(table)) return true;
-        List<RouterInfo> nearestFirst = table.closest(position, table.subnetCount());
-        List<RouterInfo> common =
-                common(table, nearestFirst).filter(inOrder::contains).toList();
-        return 2 * common.stream().filter(denies).count() > common.size();
     }
 
     /** {@code neverGuard} is true of a floodfill whose role keeps it from being a guard. */

@@ -23,6 +23,10 @@ final class CacheSubscriptions {
     private static final long SUBSCRIPTION_MILLIS = 180_000;
     private static final int MAX_KEYS = 16;
     private static final int MAX_SUBSCRIBERS = 512;
+
+    /** Every cache node of a key watches it at every replica. */
+    private static final int MAX_WATCHERS = 1_024;
+
     private static final int MAX_QUEUED = 16;
 
     /** A cache node's watch begins when our word reaches it. */
@@ -36,7 +40,7 @@ final class CacheSubscriptions {
     private final ExpiringMap<BlindedKey, Count> counts;
     private final ExpiringMap<BlindedKey, ExpiringMap<Endpoint, Link>> subscribers;
 
-    /** Those who rely on a push, and meanwhile deny the key. So no later request may push them out. */
+    /** Those who rely on a push, and meanwhile forward no lookup of the key. So no later request may push them out. */
     private final ExpiringMap<BlindedKey, ExpiringMap<Endpoint, Link>> promised;
 
     CacheSubscriptions(Environment env) {
@@ -61,36 +65,26 @@ final class CacheSubscriptions {
         if (cacheNodes == null) cacheNodes = new ExpiringMap<>(env.timers(), SUBSCRIPTION_MILLIS, MAX_SUBSCRIBERS);
         subscribers.put(key, cacheNodes);
         cacheNodes.put(cacheNode.endpoint(), cacheNode);
-        // All or none, since a cache node that has one slot's record asks for no other.
+        push(cacheNode, records);
+    }
+
+    /** All or none, since a cache node that has one slot's record asks for no other. */
+    void push(Link cacheNode, List<LeaseRecord> records) {
         if (!cacheNode.hasRoomBelow(MAX_QUEUED)) return;
         for (LeaseRecord record : records) push(cacheNode, new NetDbRequest.Store(record, null).toBytes());
     }
 
-    /** QUIET may start a watch. A cache node that is not told goes on forwarding its lookups. */
+    /** QUIET promises the key's next record. A cache node that is not told goes on forwarding its lookups. */
     void sayQuiet(Link cacheNode, BlindedKey key) {
-        if (promise(cacheNode, key)) send(cacheNode, NetDbFrame.of(NetDbFrame.QUIET, key.reveal()));
-    }
-
-    /** Returns whether there was room to promise that floodfill the key's next record. */
-    boolean promise(Link floodfill, BlindedKey key) {
-        ExpiringMap<Endpoint, Link> floodfills = promised.get(key);
-        if (floodfills == null) {
-            if (promised.isFull()) return false;
-            floodfills = new ExpiringMap<>(env.timers(), PROMISE_MILLIS, MAX_SUBSCRIBERS);
+        ExpiringMap<Endpoint, Link> cacheNodes = promised.get(key);
+        if (cacheNodes == null) {
+            if (promised.isFull()) return;
+            cacheNodes = new ExpiringMap<>(env.timers(), PROMISE_MILLIS, MAX_WATCHERS);
         }
-        if (floodfills.isFull() && !floodfills.has(floodfill.endpoint())) return false;
-        promised.put(key, floodfills);
-        floodfills.put(floodfill.endpoint(), floodfill);
-        return true;
-    }
-
-    void send(Link floodfill, byte[] frame) {
-        if (floodfill.hasRoomBelow(MAX_QUEUED)) floodfill.send(frame);
-    }
-
-    void sendToSubscribers(BlindedKey key, byte[] frame) {
-        ExpiringMap<Endpoint, Link> cacheNodes = subscribers.get(key);
-        if (cacheNodes != null) cacheNodes.values().forEach(cacheNode -> send(cacheNode, frame));
+        if (cacheNodes.isFull() && !cacheNodes.has(cacheNode.endpoint())) return;
+        promised.put(key, cacheNodes);
+        cacheNodes.put(cacheNode.endpoint(), cacheNode);
+        if (cacheNode.hasRoomBelow(MAX_QUEUED)) cacheNode.send(NetDbFrame.of(NetDbFrame.QUIET, key.reveal()));
     }
 
     /** {@code change} is the store or renewal that was just accepted. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * out.
  */
 public final class LeaseRecordStore {
-    /** Much longer than a record stays fresh, to distinguish LAPSED from NOT_FOUND. */
+    /** Longer than a record stays fresh, so that a late renewal need not bring the whole record. */
     private static final long KEEP_MILLIS = 60_000;
 
     private final Environment env;
@@ -55,15 +55,6 @@ public final class LeaseRecordStore {
         return record != null && isFresh(record.freshness()) ? record : null;
     }
 
-    /** 0 if no fresh record is held. */
-    long millisUntilStale(BlindedKey key) {
-        LeaseRecord record = fresh(key);
-        if (record == null || !env.time().isSynchronised()) return 0;
-        return record.freshness().madeAt()
-                + FreshnessSignature.GOOD_FOR_MILLIS
-                - env.time().now();
-    }
-
     /** Fresh or not. */
     @Nullable
     LeaseRecord held(RecordKey id) {
@@ -78,15 +69,6 @@ public final class LeaseRecordStore {
             if (record != null) records.add(record);
         }
         return records;
-    }
-
-    boolean hasHad(BlindedKey key) {
-        return !held(key).isEmpty();
-    }
-
-    /** Whether a missing record may have been evicted. */
-    boolean isOverrun() {
-        return probation.mayHaveLostOne();
     }
 
     /** The held record with this signature. Null unless the signature covers it. */

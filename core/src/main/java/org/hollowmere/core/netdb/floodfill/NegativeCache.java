@@ -1,22 +1,22 @@
 package org.hollowmere.core.netdb.floodfill;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.BlindedKey;
-import org.hollowmere.core.netdb.record.Denial;
 import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.time.ExpiringMap;
 
 /**
- * A cache node's negative cache for popular keys that are no longer renewed. It <i>watches</i> such a key at one
- * replica, which will push the next record, so lookups need not be forwarded meanwhile. The cache node picks that
- * replica at random. If it used the replica that a reader named, one reader could make every cache node depend on a
- * hostile one.
+ * A cache node's negative cache for popular keys that are no longer renewed. It <i>watches</i> such a key at all of its
+ * replicas, which will push the next record, so lookups need not be forwarded meanwhile. One honest replica that has the
+ * record ends the watch, whatever the others say.
  */
 final class NegativeCache {
     private static final long ANSWER_WITHIN_MILLIS = 2_000;
@@ -26,54 +26,48 @@ final class NegativeCache {
 
     private static final int MAX_KEYS = 256;
 
-    private record Watch(Link replica, long since, List<Denial> denials) {}
+    /** Each costs a frame to every replica, and one replica can prompt it. */
+    private static final int MAX_BEGUN_AT_ONCE = 32;
+
+    /** The replicas that have yet to answer a request to watch. It holds once they are a minority. */
+    private record Request(Set<Link> awaited, int replicas) {}
 
     private final Environment env;
     private final Links links;
     private final FloodfillTable table;
-    private final ExpiringMap<BlindedKey, Link> asked;
-    private final ExpiringMap<BlindedKey, Watch> watches;
+    private final ExpiringMap<BlindedKey, Request> requests;
+    private final ExpiringMap<BlindedKey, Long> watchedSince;
 
     NegativeCache(Environment env, Links links, FloodfillTable table) {
         this.env = env;
         this.links = links;
         this.table = table;
-        asked = new ExpiringMap<>(env.timers(), ANSWER_WITHIN_MILLIS, MAX_KEYS);
-        watches = new ExpiringMap<>(env.timers(), WATCH_MILLIS, MAX_KEYS);
+        requests = new ExpiringMap<>(env.timers(), ANSWER_WITHIN_MILLIS, MAX_BEGUN_AT_ONCE);
+        watchedSince = new ExpiringMap<>(env.timers(), WATCH_MILLIS, MAX_KEYS);
     }
 
+    /** For a lookup. It also renews the watch if that is due. */
     boolean isWatched(BlindedKey key) {
-        Watch watch = watches.get(key);
-        return watch != null && env.now() < watch.since + WATCH_MILLIS;
+        Long since = watchedSince.get(key);
+        if (since != null && env.now() >= since + EXTEND_AFTER_MILLIS && !requests.has(key)) watch(key);
+        return since != null;
     }
 
-    /** The denials to return for a watched key. Also renews the watch if that is due. */
-    List<Denial> denialsFor(BlindedKey key) {
-        Watch watch = watches.get(key);
-        if (watch == null) return List.of();
-        if (env.now() >= watch.since + EXTEND_AFTER_MILLIS && !asked.has(key)) watch(key);
-        return watch.denials;
-    }
-
-    void onDenials(Link from, BlindedKey key, List<Denial> denials) {
-        Watch watch = watches.get(key);
-        if (watch != null && watch.replica == from) watches.put(key, new Watch(from, watch.since, denials));
-    }
-
-    /** QUIET from the chosen replica confirms the watch. From another replica it only prompts choosing one. */
+    /** It answers our request to watch the key, or else prompts one. */
     void onQuiet(Link from, BlindedKey key) {
-        Link drawn = asked.get(key);
-        if (drawn == from) {
-            Watch last = watches.get(key);
-            watches.put(key, new Watch(from, env.now(), last == null ? List.of() : last.denials));
-        } else if (drawn == null && !isWatched(key) && isReplica(from, key)) {
-            watch(key);
+        Request request = requests.get(key);
+        if (request == null) {
+            if (!watchedSince.has(key) && isReplica(from, key)) watch(key);
+        } else if (request.awaited.remove(from) && 2 * request.awaited.size() < request.replicas) {
+            watchedSince.put(key, env.now());
         }
     }
 
+    /** Answers to a request that is still open no longer count. */
     void onRenewed(BlindedKey key) {
-        watches.remove(key);
-        asked.remove(key);
+        watchedSince.remove(key);
+        Request request = requests.get(key);
+        if (request != null) request.awaited.clear();
     }
 
     private boolean isReplica(Link link, BlindedKey key) {
@@ -82,13 +76,16 @@ final class NegativeCache {
     }
 
     private void watch(BlindedKey key) {
-        List<RouterInfo> replicas = replicas(key);
-        if (replicas.isEmpty()) return;
-        RouterInfo replica = replicas.get(env.random().nextInt(replicas.size()));
-        Link link = replica.id().equals(links.id()) ? null : links.dialPrompted(replica.contact());
-        if (link == null) return;
-        asked.put(key, link);
-        link.send(NetDbFrame.of(NetDbFrame.WATCH, key.reveal()));
+        if (requests.isFull()) return;
+        var asked = new HashSet<Link>();
+        for (RouterInfo replica : replicas(key)) {
+            if (replica.id().equals(links.id())) continue;
+            Link link = links.dialPrompted(replica.contact());
+            if (link == null) continue;
+            link.send(NetDbFrame.of(NetDbFrame.WATCH, key.reveal()));
+            asked.add(link);
+        }
+        requests.put(key, new Request(asked, asked.size()));
     }
 
     private List<RouterInfo> replicas(BlindedKey key) {

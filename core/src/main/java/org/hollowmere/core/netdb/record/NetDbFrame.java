@@ -25,12 +25,6 @@ public final class NetDbFrame {
     public static final int QUIET = 19;
     /** Subscribes to a key: the replica pushes its record now, or when one arrives. */
     public static final int WATCH = 20;
-    /** Asks a replica to sign that it has no record for a key. */
-    public static final int ATTEST = 21;
-    /**
-     * One replica's answer to {@link #ATTEST}, or all the answers that a replica has collected, sent to a cache node.
-     */
-    public static final int DENIALS = 22;
     /** Tells a cache node that this replica will not answer a {@link #FETCH}. */
     public static final int DECLINED = 23;
     /** Asks the receiver to make a {@link #SIGNED_CALL} to another router, and to pass the answer back. */
@@ -50,7 +44,7 @@ public final class NetDbFrame {
     public static FrameKind kindOf(int type) {
         return switch (type) {
             case POST -> FrameKind.DATAGRAM;
-            case FETCH, PUSH, QUIET, WATCH, ATTEST, DENIALS, DECLINED -> FrameKind.LOOKUP;
+            case FETCH, PUSH, QUIET, WATCH, DECLINED -> FrameKind.LOOKUP;
             default -> FrameKind.DIRECTORY;
         };
     }

@@ -9,14 +9,9 @@ public final class Replication {
      * of 8.
      */
     public static final int REPLICAS = 8;
-    /** The quorum for "not found" among the replicas. The others need only have had time to answer: they may be dead. */
-    public static final int DENIALS_NEEDED = 6;
 
     /** A lookup considers only this many floodfills, nearest the key first. */
     public static final int FARTHEST = 24;
-
-    /** The time that owners need to learn that a floodfill has come or gone, and to store their records accordingly. */
-    public static final long SETTLING_MILLIS = 45_000;
 
     private Replication() {}
 }

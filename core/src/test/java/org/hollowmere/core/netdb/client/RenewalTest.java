@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.hollowmere.core.netdb.floodfill.Floodfill;
+import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
@@ -56,10 +56,10 @@ class RenewalTest {
     }
 
     @Test
-    void aReplicaThatRestartsEmptyIsRefilledBeforeItWouldDenyTheRecord() {
+    void aReplicaThatRestartsEmptyIsSoonRefilled() {
         network.run(20_000);
         network.floodfills.getFirst().restart();
-        network.run(Floodfill.WARM_UP_MILLIS);
+        network.run(FreshnessSignature.GOOD_FOR_MILLIS);
 
         assertThat(agesOfProofs()).hasSize(Replication.REPLICAS);
     }

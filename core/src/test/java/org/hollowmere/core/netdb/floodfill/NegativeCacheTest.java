@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.List;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.LyingFloodfill;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
@@ -14,6 +15,7 @@ import org.hollowmere.core.netdb.record.NetDbRequest;
 import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Intruder;
+import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
@@ -37,8 +39,25 @@ class NegativeCacheTest {
     }
 
     @Test
-    void aReplicaThatInsistsOnSilenceIsBelievedOnlyWhenItIsTheOneDrawn() {
-        assertThat(vigilsStartedBy(table.successors(0, 1).getFirst())).isBetween(KEYS / 16, KEYS / 4);
+    void oneReplicaThatInsistsOnSilenceIsNeverBelieved() {
+        assertThat(vigilsStartedBy(table.successors(0, 1).getFirst())).isZero();
+    }
+
+    @Test
+    void mostReplicasAreBelievedUntilAnyPushesTheRecord() {
+        var key = new BlindedKey(cacheNode.env.randomKey());
+        List<Link> replicas = table.all().stream()
+                .map(replica -> requireNonNull(cacheNode.links.dialPrompted(replica.contact())))
+                .toList();
+        negativeCache.onQuiet(replicas.getFirst(), key);
+        replicas.subList(0, 4).forEach(replica -> negativeCache.onQuiet(replica, key));
+        assertThat(negativeCache.isWatched(key)).isFalse();
+        negativeCache.onQuiet(replicas.get(4), key);
+        assertThat(negativeCache.isWatched(key)).isTrue();
+
+        negativeCache.onRenewed(key);
+        replicas.forEach(replica -> negativeCache.onQuiet(replica, key));
+        assertThat(negativeCache.isWatched(key)).isFalse();
     }
 
     @Test
@@ -48,7 +67,7 @@ class NegativeCacheTest {
     }
 
     @Test
-    void aWatchHearsOfARecordThatOnlyAnotherReplicaWasGiven() throws Malformed {
+    void aWatchHearsOfARecordThatOnlyOneReplicaWasGiven() throws Malformed {
         assertThatAWatchHearsOfARecord(1, 0);
     }
 
@@ -72,8 +91,11 @@ class NegativeCacheTest {
         var owner = new LyingFloodfill(formed, formed.newSubnet());
         LeaseRecord record = owner.junk(100);
 
-        watcher.dial(formed.floodfills.get(0))
-                .send(NetDbFrame.of(NetDbFrame.WATCH, record.freshness().key().reveal()));
+        for (Machine replica : formed.floodfills) {
+            watcher.dial(replica)
+                    .send(NetDbFrame.of(
+                            NetDbFrame.WATCH, record.freshness().key().reveal()));
+        }
         formed.run(1_000);
         assertThat(heard).contains(NetDbFrame.QUIET).doesNotContain(NetDbFrame.PUSH);
 
@@ -91,7 +113,7 @@ class NegativeCacheTest {
     private int vigilsStartedBy(RouterInfo liar) {
         Link link = requireNonNull(cacheNode.links.dial(liar.contact()));
         int started = 0;
-        for (int i = 0; i < KEYS; i++) {
+        for (int i = 0; i < KEYS; i++, network.run(100)) {
             var key = new BlindedKey(cacheNode.env.randomKey());
             for (int repeat = 0; repeat < 20; repeat++) negativeCache.onQuiet(link, key);
             if (negativeCache.isWatched(key)) started++;

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class EclipseTest {
     private static final int FLOODFILLS = 2_400;
+    private static final int MOST_REPLICAS = 6;
     private static final int DAYS = 20_000;
     private static final int HOSTILE_PORT = 666;
 
@@ -66,7 +67,7 @@ class EclipseTest {
                         .filter(replica -> replica.contact().endpoint().port() == HOSTILE_PORT)
                         .count();
                 if (held > 0) some += 100.0 / DAYS;
-                if (held >= Replication.DENIALS_NEEDED) enough += 100.0 / DAYS;
+                if (held >= MOST_REPLICAS) enough += 100.0 / DAYS;
             }
             System.out.printf("%,6d | %5.1f%% %6.2f%%%n", hostile, some, enough);
             if (hostile == FLOODFILLS / 10) assertThat(enough).isLessThan(1);

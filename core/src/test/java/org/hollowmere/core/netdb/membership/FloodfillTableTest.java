@@ -4,25 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
-import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.netdb.client.LookupCandidates;
-import org.hollowmere.core.netdb.client.LookupClient;
-import org.hollowmere.core.netdb.client.ReplicaOrder;
-import org.hollowmere.core.netdb.record.BlindedKey;
-import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.netdb.record.RouterInfo;
-import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
-import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
@@ -73,38 +62,6 @@ class FloodfillTableTest {
         for (int bucket = 0; bucket < FloodfillTable.BUCKETS; bucket++) {
             assertThat(other.digest(bucket, 7) == table.digest(bucket, 7)).isEqualTo(bucket != changed);
         }
-    }
-
-    @Test
-    void routersThatDisagreeAboutGuardsStillShareEnoughReplicas() {
-        Set<Contact> guards =
-                fill(table, 30).stream().limit(21).map(RouterInfo::contact).collect(Collectors.toSet());
-        Predicate<Contact> neverGuard = Predicate.not(guards::contains);
-        for (int i = 0; i < 200; i++) {
-            long key = random.nextLong();
-            var all = new ArrayList<>(ReplicaOrder.of(table, key, Replication.REPLICAS, _ -> false, neverGuard));
-            all.removeAll(ReplicaOrder.of(table, key, Replication.REPLICAS, guards::contains, neverGuard));
-            assertThat(all).hasSizeLessThan(Replication.DENIALS_NEEDED);
-        }
-    }
-
-    @Test
-    void notFoundFromThoseFurtherOutSettlesNothing() {
-        fill(table, 100);
-        var key = new BlindedKey(Bytes.random(random, Id.SIZE));
-        List<RouterInfo> nearest = table.closest(key.revealPrefix(), 24);
-        var candidates =
-                new LookupCandidates(table.closest(key.revealPrefix(), Replication.FARTHEST), random, _ -> false);
-        for (RouterInfo replica : nearest.subList(3, 24)) candidates.onDenied(replica, false);
-        assertThat(candidates.isDeniedByEnough()).isFalse();
-        assertThat(candidates.isDeniedByAllWhoAnswer(_ -> true)).isFalse();
-
-        for (int twice = 0; twice < 2; twice++)
-            nearest.subList(0, 3).forEach(replica -> candidates.onAsked(replica, 0));
-        assertThat(candidates.isDeniedByAllWhoAnswer(_ -> true)).isTrue();
-        candidates.onDenied(nearest.getFirst(), true);
-        assertThat(candidates.isDeniedByEnough()).isTrue();
-        assertThat(candidates.denial()).isEqualTo(LookupClient.Failure.LAPSED);
     }
 
     private List<RouterInfo> fill(FloodfillTable into, int count) {

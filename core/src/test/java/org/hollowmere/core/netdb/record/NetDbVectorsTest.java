@@ -48,7 +48,6 @@ class NetDbVectorsTest {
         LeaseRecord record = leaseRecord();
         requests(record);
         replies(record);
-        denials(record.freshness().key());
         aliases();
         inTransit(record);
         shortRenewals(record.freshness());
@@ -115,18 +114,6 @@ class NetDbVectorsTest {
         var relays = List.of(new RelayList.Entry(lease.gateway().withoutZeroRttKey(), 8_000));
         reply("reply with relays", NetDbReply.Relays.of(relays));
         assertThat(NetDbReply.Relays.of(relays).entries()).isEqualTo(relays);
-    }
-
-    private void denials(BlindedKey key) throws Malformed {
-        vectors.section(
-                "The floodfill denies the blinded key, as lapsed, at the network time and with the replica's position.");
-        Denial denial = Denial.make(crypto.signer(floodfill.reveal()), position, key, true, now, crypto);
-        reply("reply with denial", new NetDbReply.Denied(List.of(denial)));
-        var in = new WireReader(vectors.hex("DENIALS", Denial.frame(key, List.of(denial))));
-        in.skip(1 + Id.SIZE);
-        RouterInfo signer = RouterInfo.introduction(floodfill, floodfillContact.endpoint(), crypto);
-        assertThat(in.end(Denial.readAll(in)).getFirst().isValid(signer, key, now, crypto))
-                .isTrue();
     }
 
     private void slots(LeaseRecord sole) throws Malformed {
@@ -213,7 +200,6 @@ class NetDbVectorsTest {
         vectors.hex("PUSH", NetDbFrame.of(NetDbFrame.PUSH, parts.getFirst()));
         vectors.hex("QUIET", NetDbFrame.of(NetDbFrame.QUIET, key.reveal()));
         vectors.hex("WATCH", NetDbFrame.of(NetDbFrame.WATCH, key.reveal()));
-        vectors.hex("ATTEST", NetDbFrame.of(NetDbFrame.ATTEST, key.reveal()));
     }
 
     private byte[] join(String message, long name, List<byte[]> datagrams) throws Malformed {

@@ -58,6 +58,8 @@ public final class MembershipGossip {
 
     private static final long LOSSES_WITHIN_MILLIS = 5_000;
 
+    private record Buckets(int first, int count) {}
+
     private final Environment env;
     private final PeerRpc peerRpc;
     private final FloodfillTable table;
@@ -82,6 +84,10 @@ public final class MembershipGossip {
     private long roundAt = Long.MIN_VALUE;
     private long listAskedAt;
     private long compareAllAt = Long.MIN_VALUE;
+
+    /** What the last answer had no room for. To ask about all again would fetch what is still being verified. */
+    private @Nullable Buckets rest;
+
     private long listsRefreshedAt = Long.MIN_VALUE;
 
     public MembershipGossip(
@@ -207,7 +213,8 @@ public final class MembershipGossip {
                 hurry(ALERT_INTERVAL_MILLIS, ALERT_INTERVAL_MILLIS / 2);
         };
         if (samples) client.sample(peer, bucketsInSample(), listener);
-        else client.compare(peer, FloodfillTable.BUCKETS, itsList, ofRound, listener);
+        else if (rest == null) client.compare(peer, FloodfillTable.BUCKETS, itsList, ofRound, listener);
+        else client.compareFrom(rest.first, peer, rest.count, itsList, ofRound, listener);
     }
 
     private long listInterval() {
@@ -227,7 +234,7 @@ public final class MembershipGossip {
         return Math.max(2 * CHANGED_TO_COMPARE_ALL, FloodfillTable.BUCKETS * ENTRIES_IN_SAMPLE / table.size());
     }
 
-    /** Floodfills count on everyone's learning of a large change within 45 s. */
+    /** Owners and readers must learn of a large change soon, or they would use different replicas. */
     private void onSample(Report sample) {
         if (sample.answer().buckets().size() + sample.answer().ids().size() <= CHANGED_TO_COMPARE_ALL) return;
         compareAllAt = env.now();
@@ -235,7 +242,10 @@ public final class MembershipGossip {
     }
 
     private void onComparison(Report report) {
-        boolean whole = report.answer().bucketsCovered(report.question()) == FloodfillTable.BUCKETS;
+        int covered = report.answer().bucketsCovered(report.question());
+        int left = report.question().digests().length - covered;
+        boolean whole = left == 0;
+        rest = whole || !isThrifty() ? null : new Buckets(report.question().bucket(covered), left);
         compareAllAt = env.now() + (whole ? THRIFTY_COMPARISON_MILLIS : 0);
         verify(report);
     }

@@ -76,7 +76,10 @@ final class SyncClient {
      * @param mayProbe whether to also request a dial-back, if one is due
      */
     void compare(Contact peer, int buckets, boolean wantsRelays, boolean mayProbe, Listener listener) {
-        int first = env.random().nextInt(FloodfillTable.BUCKETS);
+        compareFrom(env.random().nextInt(FloodfillTable.BUCKETS), peer, buckets, wantsRelays, mayProbe, listener);
+    }
+
+    void compareFrom(int first, Contact peer, int buckets, boolean wantsRelays, boolean mayProbe, Listener listener) {
         ask(peer, first, digests(first, buckets), wantsRelays, mayProbe, listener);
     }
 

@@ -36,12 +36,12 @@ public final class LocalRouterInfo {
     private final ReachabilityCheck reachability;
     private final Timer registration;
     private final boolean listensOnItsAddress;
+    private final PublicEndpoint behindNat;
     private List<RouterInfo> registrars = List.of();
 
     /** Always null for a client-only router, which therefore has no router info and requests no dial-back. */
     private @Nullable Endpoint address;
 
-    private @Nullable Endpoint lastSeenAs;
     private @Nullable RouterInfo routerInfo;
     private boolean caughtUp;
     private boolean promoted;
@@ -63,6 +63,7 @@ public final class LocalRouterInfo {
         this.reachability = reachability;
         this.registration = env.timers().timer(this::register);
         listensOnItsAddress = !offer.endpoint().isWildcard() && offer.internet().mayDial(offer.endpoint());
+        behindNat = new PublicEndpoint(offer.endpoint().port());
         if (listensOnItsAddress && !offer.client()) address = offer.endpoint();
         env.timers().after(env.jitter(ZERO_RTT_KEY_MILLIS), this::rotateZeroRttKey);
     }
@@ -115,7 +116,13 @@ public final class LocalRouterInfo {
     }
 
     public boolean takeProbeRequest() {
-        return address != null && reachability.takeRequest();
+        if (address == null || !reachability.takeRequest()) return false;
+        if (!listensOnItsAddress && reachability.isEndpointSilent() && behindNat.tryOtherPort()) {
+            address = behindNat.get();
+            reachability.onEndpointChanged();
+            refresh();
+        }
+        return true;
     }
 
     public ReachabilityCheck reachability() {
@@ -131,11 +138,13 @@ public final class LocalRouterInfo {
                 .toBytes();
     }
 
-    /** A known address changes only when two peers in a row report the same new one. */
     public void onSeenAs(Endpoint seenAs) {
         if (listensOnItsAddress || offer.client()) return;
-        if (address == null || seenAs.equals(lastSeenAs)) address = seenAs;
-        lastSeenAs = seenAs;
+        if (reachability.verdict() != Reachability.UNKNOWN) behindNat.onTested();
+        Endpoint before = address;
+        behindNat.onSeenAs(seenAs);
+        address = behindNat.get();
+        if (before != null && !before.equals(address)) reachability.onEndpointChanged();
         refresh();
     }
 

@@ -33,6 +33,9 @@ public final class ReachabilityCheck {
     /** Every relay is tested again and again, and none should be lost to a few dead or hostile diallers. */
     private static final int FAILURES_TO_OVERTURN = 8;
 
+    /** Time enough for a dial-back, and for each of two ports to be tried twice before the verdict. */
+    private static final long SILENT_AFTER_MILLIS = 8_000;
+
     private final Timers timers;
     private final Internet internet;
     private final ExpiringMap<Endpoint, Boolean> contacted;
@@ -46,6 +49,7 @@ public final class ReachabilityCheck {
     private boolean tracking = true;
     private boolean testing = true;
     private long firstAnsweredAt = Timers.NEVER;
+    private long firstAnsweredForEndpointAt = Timers.NEVER;
     private int answered;
     private boolean admitsNewPorts;
 
@@ -84,7 +88,20 @@ public final class ReachabilityCheck {
     public void onRequestAnswered() {
         if (!testing) return;
         firstAnsweredAt = Math.min(firstAnsweredAt, timers.now());
+        firstAnsweredForEndpointAt = Math.min(firstAnsweredForEndpointAt, timers.now());
         answered++;
+    }
+
+    /** Whether no dial-back has come to the endpoint that the requests name, though it has had time to. */
+    boolean isEndpointSilent() {
+        return !admitsNewPorts && firstAnsweredForEndpointAt <= timers.now() - SILENT_AFTER_MILLIS;
+    }
+
+    /** A dial-back to the former endpoint says nothing of the new one. */
+    void onEndpointChanged() {
+        tokens.keys().forEach(tokens::remove);
+        admitsNewPorts = false;
+        firstAnsweredForEndpointAt = Timers.NEVER;
     }
 
     /** Returns whether it was one that the test is waiting for. */
@@ -118,6 +135,7 @@ public final class ReachabilityCheck {
         admitsNewPorts = false;
         answered = 0;
         firstAnsweredAt = Timers.NEVER;
+        firstAnsweredForEndpointAt = Timers.NEVER;
         contacted.keys().forEach(contacted::remove);
         rest.after(RETEST_EVERY_MILLIS);
     }

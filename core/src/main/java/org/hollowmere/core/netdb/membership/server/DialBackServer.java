@@ -64,12 +64,13 @@ public final class DialBackServer {
         workBySubnet = new ExpiringMap<>(env.timers(), 10_000, 256);
     }
 
-    void arrange(Link subject, long token) {
-        if (!mayWorkFor(subject)) return;
-        dialBack(subject.endpoint(), token);
-        for (RouterInfo dialler : diallersFor(subject.endpoint())) {
+    /** {@code subject} is at the asker's IP address. */
+    void arrange(Link asker, Endpoint subject, long token) {
+        if (!mayWorkFor(asker)) return;
+        dialBack(subject, token);
+        for (RouterInfo dialler : diallersFor(subject)) {
             Link link = links.dialPrompted(dialler.contact().withoutZeroRttKey());
-            if (link != null && link.hasRoomBelow(MAX_QUEUED)) link.send(probe(subject.endpoint(), token));
+            if (link != null && link.hasRoomBelow(MAX_QUEUED)) link.send(probe(subject, token));
         }
     }
 

@@ -18,6 +18,7 @@ import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
 import org.hollowmere.core.netdb.membership.self.LocalRouterInfo;
 import org.hollowmere.core.netdb.membership.trust.TableJudge;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
@@ -86,8 +87,8 @@ public final class MembershipServer {
         if (!link.isProven() || !link.hasRoomBelow(MAX_QUEUED) || !budget.mayServe(link)) return;
         RouterInfo asker = question.routerInfo().length == 0 ? null : readOwnRouterInfo(link, question.routerInfo());
         if (asker != null) {
-            gossip.onAnnounced(asker);
-            if (question.wantsProbe()) dialBacks.arrange(link, callId);
+            if (mayList(link, asker)) gossip.onAnnounced(asker);
+            if (question.wantsProbe()) dialBacks.arrange(link, asker.contact().endpoint(), callId);
         }
         var buckets = new LinkedHashMap<Integer, List<RouterInfo>>();
         int routerInfos = 0;
@@ -118,10 +119,11 @@ public final class MembershipServer {
         if (!localInfo.isFloodfill() || !link.isProven()) return;
         if (!Registrars.mayAccept(table, localInfo.id(), table.subnet(link.endpoint()))) return;
         RouterInfo routerInfo = readOwnRouterInfo(link, bytes);
-        if (routerInfo != null) registrations.add(routerInfo, localInfo.id().revealPrefix());
+        if (routerInfo != null && mayList(link, routerInfo))
+            registrations.add(routerInfo, localInfo.id().revealPrefix());
     }
 
-    /** Null unless it came from the address that it names, and can be checked now. */
+    /** Null unless it came from the IP address that it names, and can be checked now. A NAT may have changed the port. */
     private @Nullable RouterInfo readOwnRouterInfo(Link link, byte[] bytes) throws Malformed {
         long position = table.position(link.endpoint());
         // The same router info is sent repeatedly, so skip the signature check if it is already held.
@@ -131,6 +133,20 @@ public final class MembershipServer {
             if (!checks.take(table.subnet(link.origin()), table.position(link.origin()))) return null;
             routerInfo = routerInfoReader.read(bytes);
         }
-        return routerInfo.contact().endpoint().equals(link.endpoint()) ? routerInfo : null;
+        Endpoint named = routerInfo.contact().endpoint();
+        if (named.equals(link.endpoint())) return routerInfo;
+        boolean isAtItsAddress = named.hasAddressOf(link.endpoint()) && table.position(named) == position;
+        return isAtItsAddress && localInfo.canUse(routerInfo.contact()) ? routerInfo : null;
+    }
+
+    /** One that came from another port may be of another machine behind that NAT, and must not replace the one listed there. */
+    private boolean mayList(Link link, RouterInfo routerInfo) {
+        long position = table.position(routerInfo);
+        return routerInfo.contact().endpoint().equals(link.endpoint())
+                || !(replaces(routerInfo, registrations.at(position)) || replaces(routerInfo, table.at(position)));
+    }
+
+    private static boolean replaces(RouterInfo routerInfo, @Nullable RouterInfo listed) {
+        return listed != null && !routerInfo.id().equals(listed.id()) && routerInfo.maySucceed(listed);
     }
 }

@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.membership.rpc.PeerRpc;
@@ -26,6 +27,7 @@ public final class FailureDetector {
     private static final int MIN_SAMPLE = 4;
 
     private static final int MAX_GROUP = 16;
+    private static final long RETURN_LASTS_MILLIS = 10_000;
 
     /**
      * Why floodfills are pinged. Except after a peer's report, a timeout counts only if another peer was heard
@@ -42,6 +44,7 @@ public final class FailureDetector {
     private final FloodfillTable table;
     private final BooleanSupplier isFloodfill;
     private final SignsOfLife signsOfLife;
+    private final RateMeter takenBack = new RateMeter(RETURN_LASTS_MILLIS);
     private final Set<RouterId> checking = new HashSet<>();
     /** Those of {@link #checking} that enter the table if they answer. */
     private final Set<RouterId> admitting = new HashSet<>();
@@ -96,7 +99,9 @@ public final class FailureDetector {
      * answers brings its group along. The order must be random, so that whoever names dead ones cannot choose the sample.
      */
     void admitBySample(List<RouterInfo> shuffled) {
-        int size = Math.clamp(shuffled.size() / MIN_SAMPLE, 1, MAX_GROUP);
+        // An answer has room for only a few of them, so those that have just come back count as of the same return.
+        int together = shuffled.size() + (int) takenBack.recentTotal(timers.now());
+        int size = Math.clamp(together / MIN_SAMPLE, 1, MAX_GROUP);
         for (int i = 0; i < shuffled.size(); i += size)
             admitWith(shuffled.get(i), shuffled.subList(i + 1, Math.min(i + size, shuffled.size())));
     }
@@ -113,7 +118,9 @@ public final class FailureDetector {
                 table.put(routerInfo);
                 if (sparesPings()) signsOfLife.onAnswered(routerInfo);
                 for (RouterInfo other : group) {
-                    if (isBack(other) && !justDied(other) && signsOfLife.takeAtItsWord(other)) table.put(other);
+                    if (!isBack(other) || justDied(other) || !signsOfLife.takeAtItsWord(other)) continue;
+                    table.put(other);
+                    takenBack.add(1, timers.now());
                 }
             }
         });

@@ -1,4 +1,4 @@
-package org.hollowmere.daemon.api;
+package org.hollowmere.node;
 
 import java.util.function.Consumer;
 import org.hollowmere.core.garlic.LeaseSet;
@@ -6,29 +6,26 @@ import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.time.RestartTimers;
-import org.hollowmere.node.Reactor;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gives one {@code lookup} its whole time. A search can end in a timeout long before that, if it was under way when the
- * request joined it, or if its floodfills have lately changed. Streams ask again by themselves.
- */
-final class PatientLookup implements Resolver.Answer {
-    static final long PAUSE_MILLIS = 2_000;
+/** Repeats a lookup that finds nothing, for as long as a person would wait. Streams ask again by themselves. */
+public final class PatientLookup implements Resolver.Answer {
+    public static final long PAUSE_MILLIS = 2_000;
 
     private final Reactor reactor;
     private final Consumer<Resolver.Answer> search;
     private final Resolver.Answer answer;
-    private final long deadline;
+    private long deadline;
+    private boolean hasLacked;
 
     private PatientLookup(Reactor reactor, Consumer<Resolver.Answer> search, Resolver.Answer answer) {
         this.reactor = reactor;
         this.search = search;
         this.answer = answer;
-        deadline = reactor.now() + RestartTimers.LOOKUP_TIMEOUT;
+        deadline = reactor.now() + RestartTimers.BRIEF_PATIENCE;
     }
 
-    static void start(Reactor reactor, Consumer<Resolver.Answer> search, Resolver.Answer answer) {
+    public static void start(Reactor reactor, Consumer<Resolver.Answer> search, Resolver.Answer answer) {
         search.accept(new PatientLookup(reactor, search, answer));
     }
 
@@ -43,13 +40,11 @@ final class PatientLookup implements Resolver.Answer {
     }
 
     @Override
-    public void onLapsed() {
-        answer.onLapsed();
-    }
-
-    @Override
     public void onFailed(Reason reason) {
-        if (reason == Reason.TIMEOUT && reactor.now() < deadline)
+        // Time in which nobody answered does not count towards NOT_FOUND.
+        if (reason == Reason.NOT_FOUND && !hasLacked) deadline = reactor.now() + RestartTimers.BRIEF_PATIENCE;
+        hasLacked |= reason == Reason.NOT_FOUND;
+        if ((reason == Reason.TIMEOUT || reason == Reason.NOT_FOUND) && reactor.now() < deadline)
             reactor.after(PAUSE_MILLIS, () -> search.accept(this));
         else answer.onFailed(reason);
     }
