@@ -106,6 +106,7 @@ class RealClientsIT {
                 .address(new SodiumCrypto())
                 .revealText();
         assertSocksError("http://localhost:" + webPort, 2);
+        NETWORK.awaitDenialOf(nobody, VISITOR);
         assertSocksError("http://" + nobody + ":8080", 4);
         String closed = serve(HOST, "closed", FreePorts.next());
         assertSocksError("http://" + closed + ":8080", 5);

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.RecordWait;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.time.RestartTimers;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,9 @@ public final class PatientLookup implements Resolver.Answer {
     private final Reactor reactor;
     private final Consumer<Resolver.Answer> search;
     private final Resolver.Answer answer;
-    private long deadline;
-    private boolean hasLacked;
+    private final long deadline;
+    private final RecordWait wait = new RecordWait(RestartTimers.BRIEF_PATIENCE);
+    private boolean hasFailed;
 
     private PatientLookup(Reactor reactor, Consumer<Resolver.Answer> search, Resolver.Answer answer) {
         this.reactor = reactor;
@@ -35,16 +37,23 @@ public final class PatientLookup implements Resolver.Answer {
     }
 
     @Override
+    public boolean givesUpEarly() {
+        return true;
+    }
+
+    @Override
     public void onFound(LeaseSet found) {
         answer.onFound(found);
     }
 
     @Override
     public void onFailed(Reason reason) {
-        // Time in which nobody answered does not count towards NOT_FOUND.
-        if (reason == Reason.NOT_FOUND && !hasLacked) deadline = reactor.now() + RestartTimers.BRIEF_PATIENCE;
-        hasLacked |= reason == Reason.NOT_FOUND;
-        if ((reason == Reason.TIMEOUT || reason == Reason.NOT_FOUND) && reactor.now() < deadline)
+        wait.onFailed(reason, reactor.now());
+        boolean isFirst = !hasFailed;
+        hasFailed = true;
+        if (wait.isOver(reactor.now())) answer.onFailed(wait.reason());
+        else if (isFirst && reason == Reason.NOT_FOUND) search.accept(this);
+        else if (wait.lacksRecord() || (reason == Reason.TIMEOUT && reactor.now() < deadline))
             reactor.after(PAUSE_MILLIS, () -> search.accept(this));
         else answer.onFailed(reason);
     }

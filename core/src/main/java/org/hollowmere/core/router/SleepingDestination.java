@@ -257,6 +257,11 @@ final class SleepingDestination implements Destination {
                 }
 
                 @Override
+                public boolean givesUpEarly() {
+                    return lookup.answer.givesUpEarly();
+                }
+
+                @Override
                 public boolean isUrgent() {
                     return lookup.answer.isUrgent();
                 }

@@ -6,6 +6,7 @@ import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Receipt;
+import org.hollowmere.core.stream.RecordWait;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** A {@link SleepingDestination}'s stream. It has no room until a call has tunnels, and then stands for one of that call's. */
 final class SleepingStream implements Stream {
     private static final int NO_ROOM_WANTED = Integer.MAX_VALUE;
-    private static final long WHOLE_TIME = -1;
 
     private final SleepingDestination destination;
     private final Address peer;
@@ -31,7 +31,7 @@ final class SleepingStream implements Stream {
     private long ackDueBy = Long.MIN_VALUE;
 
     private boolean promptReceipts;
-    private long patienceMillis = WHOLE_TIME;
+    private long patienceMillis = RecordWait.WHOLE_TIME;
     private boolean closing;
 
     SleepingStream(SleepingDestination destination, Address peer) {
@@ -183,7 +183,7 @@ final class SleepingStream implements Stream {
         bound = destination.bind(this);
         if (invitation != null) bound.useOnly(invitation);
         if (promptReceipts) bound.expectPromptReceipts();
-        if (patienceMillis != WHOLE_TIME) bound.awaitRecordOnlyFor(patienceMillis);
+        bound.awaitRecordOnlyFor(patienceMillis);
         return bound;
     }
 }

@@ -15,7 +15,7 @@ public interface Resolver {
     long UNCACHED = Long.MIN_VALUE;
 
     /**
-     * Answers exactly once, within about ten seconds (later while it
+     * Answers exactly once, within about ten seconds (twice that if it joins a lookup that ends as NOT_FOUND, and later while it
      * {@linkplain Answer#isPatient is patient}), and never from inside this call. The lease set is fresh at the
      * moment of the answer and no longer, and has at least one lease. A cached one is used only if its version is above
      * {@code newerThan}; otherwise floodfills are asked, and their answer may be the same version again.
@@ -35,6 +35,11 @@ public interface Resolver {
             return false;
         }
 
+        /** Whether it will soon give up, and so needs the word of all replicas. */
+        default boolean givesUpEarly() {
+            return false;
+        }
+
         /** Whether it would rather keep its place among many lookups than be answered in ten seconds. */
         default boolean isPatient() {
             return false;
@@ -45,7 +50,7 @@ public interface Resolver {
             return null;
         }
 
-        /** No reason is conclusive. NOT_FOUND means only that the floodfills that were asked had no record. */
+        /** No reason is conclusive. {@link RecordWait} says when to give up, and with which. */
         void onFailed(Reason reason);
     }
 }

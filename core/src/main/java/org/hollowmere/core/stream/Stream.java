@@ -80,8 +80,8 @@ public interface Stream {
     default void expectPromptReceipts() {}
 
     /**
-     * For a caller that loses nothing by giving up: the stream ends with NOT_FOUND once floodfills have lacked its peer's
-     * record for so long. Otherwise it is looked for until the first message runs out of time.
+     * For a caller that loses nothing by giving up: the stream ends with NOT_FOUND as soon as floodfills are sure that they
+     * have no record of its peer, or with NO_RECORD once they have lacked it for so long. Otherwise it is looked for until the first message runs out of time.
      */
     default void awaitRecordOnlyFor(long millis) {}
 

@@ -18,15 +18,26 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What is sent to an address that is online does not fail for want of its record. */
+/**
+ * A message to an address that is online waits for its record, and a person who waits is not told "not found". For a person the
+ * trouble lasts, and for a message it ends in time.
+ */
 @Tag("slow")
 final class FalseDenialTest {
-    private VirtualNetwork network = new VirtualNetwork(12, 12);
+    private enum Caller {
+        MESSAGE,
+        PERSON
+    }
+
+    private final VirtualNetwork network = new VirtualNetwork(12, 12);
     private final Seed keys = Seed.generate(network.random);
     private final Address address = keys.address(network.crypto);
     private final Readers.Invited ada = new Readers.Invited("ada", Seed.generate(network.random));
@@ -101,24 +112,33 @@ final class FalseDenialTest {
         assertThat(site.readers).containsExactly("ada", "ben", "ada");
     }
 
-    @Test
-    void norAcrossAPartitionOfOverTenMinutes() throws Refused {
-        assertArrivesIfTheCutEndsInTime(6, 780_000);
+    @ParameterizedTest
+    @EnumSource
+    void norAcrossAPartitionOfOverTenMinutes(Caller caller) throws Refused {
+        assertNotDeniedAcrossACut(caller, 6, 780_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norOnTheSmallerSideOfOne(Caller caller) throws Refused {
+        assertNotDeniedAcrossACut(caller, 8, 150_000);
     }
 
     @Test
-    void norOnTheLargerSideOfOne() throws Refused {
-        assertArrivesIfTheCutEndsInTime(3, 150_000);
+    void norIsAMessageOnTheLargerSide() throws Refused {
+        assertNotDeniedAcrossACut(Caller.MESSAGE, 3, 150_000);
     }
 
     @Test
-    void norOnTheSmallerSide() throws Refused {
-        assertArrivesIfTheCutEndsInTime(8, 150_000);
+    @ExpectedToFail(value = "journal/bugs/not-found-in-a-partition.md", withExceptions = AssertionError.class)
+    void norIsAPersonOnTheLargerSide() throws Refused {
+        assertNotDeniedAcrossACut(Caller.PERSON, 3, 150_000);
     }
 
     /** The owner's renewals are stale when they arrive, as those of the busiest router are on full cores. */
-    @Test
-    void norWhileRoutersAreTooLateForItsRenewals() throws Refused {
+    @ParameterizedTest
+    @EnumSource
+    void norWhileRoutersAreTooLateForItsRenewals(Caller caller) throws Refused {
         Machine owner = network.relays.getFirst();
         App site = owner.host(keys);
         App reader = network.relays.getLast().hostUnpublished();
@@ -130,39 +150,42 @@ final class FalseDenialTest {
             if (second > 10) network.uplinkDelays.put(owner.endpoint, 30_000);
         }
         network.uplinkDelays.keySet().retainAll(Set.of(owner.endpoint));
-        assertArrivesOnceTroubleEnds(reader, site, network.uplinkDelays::clear);
+        assertNotDenied(caller, reader, site, network.uplinkDelays::clear);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norWhenItsRenewalsHaveBeenLostForUnderAMinute(Caller caller) throws Refused {
+        assertNotDeniedAfterLostRenewals(caller, Duration.ofHours(12), 36_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norIfThatMinuteSpansMidnight(Caller caller) throws Refused {
+        assertNotDeniedAfterLostRenewals(caller, Duration.ofHours(24), 36_000);
     }
 
     @Test
-    void norWhenItsRenewalsHaveBeenLostForUnderAMinute() throws Refused {
-        assertArrivesAfterLostRenewals(Duration.ofHours(12), 36_000);
+    void norIsAMessageWhenTheyHaveBeenLostForLonger() throws Refused {
+        assertNotDeniedAfterLostRenewals(Caller.MESSAGE, Duration.ofHours(12), 90_000);
     }
 
     @Test
-    void norIfThatMinuteSpansMidnight() throws Refused {
-        assertArrivesAfterLostRenewals(Duration.ofHours(24), 36_000);
+    @ExpectedToFail(value = "journal/bugs/unrenewed-address-is-not-found.md", withExceptions = AssertionError.class)
+    void norIsAPersonWhenTheyHaveBeenLostForLonger() throws Refused {
+        assertNotDeniedAfterLostRenewals(Caller.PERSON, Duration.ofHours(12), 90_000);
     }
 
     @Test
-    void norWhenTheyHaveBeenLostForLonger() throws Refused {
-        assertArrivesAfterLostRenewals(Duration.ofHours(12), 90_000);
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/waiting-person-is-told-not-found.md", withExceptions = AssertionError.class)
-    void norIsAPersonWhoWaitsToldSoWhileRenewalsAreLost() throws Refused {
-        Machine owner = network.relays.getFirst();
-        owner.host(keys);
+    void butAPersonIsSoonToldOfAnAddressThatNobodyHas() throws Refused {
         App reader = network.relays.getLast().hostUnpublished();
-        network.cutOff.add(owner.endpoint);
-        network.run(36_000);
+        network.run(60_000);
         reader.visit(address);
-        network.run(15_000);
-
-        assertThat(reader.failureReasons).doesNotContain(Reason.NOT_FOUND);
+        network.run(2_000);
+        assertThat(reader.failureReasons).containsExactly(Reason.NOT_FOUND);
     }
 
-    private void assertArrivesAfterLostRenewals(Duration timeOfDay, long lostMillis) throws Refused {
+    private void assertNotDeniedAfterLostRenewals(Caller caller, Duration timeOfDay, long lostMillis) throws Refused {
         long at = approach(timeOfDay);
         Machine owner = network.relays.getFirst();
         App site = owner.host(keys);
@@ -170,7 +193,7 @@ final class FalseDenialTest {
         network.run(at - 31_000 - network.wallClock());
         network.cutOff.add(owner.endpoint);
         network.run(lostMillis);
-        assertArrivesOnceTroubleEnds(reader, site, network.cutOff::clear);
+        assertNotDenied(caller, reader, site, network.cutOff::clear);
     }
 
     /** Restarts the network three minutes before that time, which it returns. */
@@ -183,7 +206,7 @@ final class FalseDenialTest {
         return at;
     }
 
-    private void assertArrivesIfTheCutEndsInTime(int ofEachKindWithOwner, long millis) throws Refused {
+    private void assertNotDeniedAcrossACut(Caller caller, int ofEachKindWithOwner, long millis) throws Refused {
         App site = network.relays.getFirst().host(keys);
         App reader = network.relays.getLast().hostUnpublished();
         var west = new HashSet<Endpoint>();
@@ -192,7 +215,17 @@ final class FalseDenialTest {
             machines.forEach(machine -> hearOnlyOwnSide(machine, west));
         }
         network.run(millis);
-        assertArrivesOnceTroubleEnds(reader, site, west::clear);
+        assertNotDenied(caller, reader, site, west::clear);
+    }
+
+    private void assertNotDenied(Caller caller, App reader, App site, Runnable endTrouble) throws Refused {
+        if (caller == Caller.MESSAGE) {
+            assertArrivesOnceTroubleEnds(reader, site, endTrouble);
+            return;
+        }
+        for (int ask = 0; ask < 5; ask++, network.run(2_000)) reader.visit(address);
+        network.run(RestartTimers.BRIEF_PATIENCE + RestartTimers.MAX_LOOKUP_PAUSE);
+        assertThat(reader.failureReasons).hasSize(5).containsOnly(Reason.NO_RECORD);
     }
 
     private void assertArrivesOnceTroubleEnds(App reader, App site, Runnable endTrouble) throws Refused {

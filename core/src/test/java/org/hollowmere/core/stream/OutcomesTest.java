@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.hollowmere.core.time.OutcomeDeadline;
+import org.hollowmere.core.time.RestartTimers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,11 +69,11 @@ class OutcomesTest {
     }
 
     @Test
-    void orAfterOneLookupForACallerWithNoPatience() {
+    void orAfterTwoLookupsForACallerThatGivesUpEarly() {
         Stream nowhere = alice.app().connect(Seed.generate(world.random).address(world.crypto));
-        nowhere.awaitRecordOnlyFor(0);
+        nowhere.awaitRecordOnlyFor(RestartTimers.BRIEF_PATIENCE);
         Letter letter = alice.app().send(nowhere, 100);
-        world.run(world.lookupMillis);
+        world.run(2 * world.lookupMillis + 500);
         assertFailed(letter, Outcome.NOT_DELIVERED, Reason.NOT_FOUND);
         assertThat(alice.app().closedFor(nowhere)).isEqualTo(Reason.NOT_FOUND);
     }

@@ -88,6 +88,9 @@ public final class ErrorHints {
             case NOT_FOUND ->
                 "That address could not be found. Check it, or try again later: its router may be off, cut off or overloaded."
                         + " A private site needs an invitation.";
+            case NO_RECORD ->
+                "No record of that address has come yet. Its router may be restarting, or the network may be in trouble."
+                        + " Check the address, and try again in a minute.";
             case NOT_READY ->
                 "The router lacks working tunnels or the network's time, or is stopping. `hollowmere status` says more.";
             case NO_CAPACITY ->

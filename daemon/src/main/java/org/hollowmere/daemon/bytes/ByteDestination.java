@@ -121,6 +121,7 @@ public final class ByteDestination {
                 failed.accept(
                         switch (failure) {
                             case NOT_FOUND -> Reason.NOT_FOUND;
+                            case NO_RECORD -> Reason.NO_RECORD;
                             case TIMEOUT -> Reason.TIMEOUT;
                             case NOT_READY -> Reason.NOT_READY;
                         });

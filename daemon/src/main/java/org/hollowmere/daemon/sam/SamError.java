@@ -33,7 +33,7 @@ final class SamError extends Exception {
     static SamError of(Reason reason) {
         Result result = switch (reason) {
             case NOT_FOUND, PEER_RESTARTED, PEER_FULL, STREAM_CLOSED, MAILBOX_UNAVAILABLE -> Result.CANT_REACH_PEER;
-            case TIMEOUT -> Result.TIMEOUT;
+            case TIMEOUT, NO_RECORD -> Result.TIMEOUT;
             case BAD_ADDRESS -> Result.INVALID_KEY;
             case NOT_READY, NO_CAPACITY, TOO_LARGE -> Result.I2P_ERROR;
         };

@@ -34,6 +34,9 @@ final class ErrorPage {
             case NOT_FOUND ->
                 "The site could not be found just now. It may be switched off, cut off, or only for invited readers."
                         + " Check the address, or try again later.";
+            case NO_RECORD ->
+                "No record of the site has come yet. It may be restarting, or the network may be in trouble."
+                        + " Try again in a minute.";
             case PEER_RESTARTED -> "The site has just restarted. Try again.";
             case NOT_READY ->
                 "Your router has not joined the network yet, or is stopping. <code>hollowmere status</code> says why.";

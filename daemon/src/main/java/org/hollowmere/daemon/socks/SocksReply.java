@@ -19,7 +19,7 @@ enum SocksReply {
             case BAD_ADDRESS, NOT_FOUND, PEER_RESTARTED -> HOST_UNREACHABLE;
             case NOT_READY -> NETWORK_UNREACHABLE;
             case STREAM_CLOSED, PEER_FULL, MAILBOX_UNAVAILABLE -> CONNECTION_REFUSED;
-            case TIMEOUT -> TIMED_OUT;
+            case TIMEOUT, NO_RECORD -> TIMED_OUT;
             case NO_CAPACITY, TOO_LARGE -> GENERAL_FAILURE;
         };
     }

@@ -153,6 +153,7 @@ class ApplicationSocketIT {
 
     @Test
     void aMessageToAnAbsentAddressIsNotDeliveredAndEndsItsStream() throws Exception {
+        NETWORK.awaitDenialOf(NOBODY, 13);
         try (Client source = NETWORK.connect(13)) {
             source.openThrowaway();
             Client.await(source.send("s", NOBODY, HELLO));

@@ -53,7 +53,7 @@ public final class Checker {
         var delivery = new DeliveryCheck(timeline, findings);
         var collapse = new CollapseCheck(network, timeline, history.run().scenario(), isIsolated);
         var bursts = new BurstCheck(history.run().scenario());
-        var absence = new AbsenceCheck(network, timeline, findings);
+        var missingRecords = new MissingRecordCheck(network, timeline, findings);
         delivery.checkStrays(network);
         history.eachPart(Kind.Subject.CONVERSATION, part -> {
             Transcript.each(
@@ -61,11 +61,12 @@ public final class Checker {
                     onlooker.andThen(delivery::check)
                             .andThen(collapse::count)
                             .andThen(bursts::count)
-                            .andThen(absence::check));
+                            .andThen(missingRecords::check));
             return part.of(Kind.CONVERSATION).size();
         });
         LinkageCheck.check(network, timeline, tunnels, findings);
         FreshnessCheck.check(network, findings);
+        AbsenceCheck.check(network, timeline, findings);
         AdmissionCheck.check(network, timeline, findings);
         collapse.judge(findings);
         bursts.judge(findings);

@@ -191,6 +191,11 @@ final class DestinationRecorder implements Instruments.OfDestination {
         history.add(Kind.RESOLVED, target, now(), destination, took, bit(cached), leaseSet.version(), firstExpiry);
     }
 
+    @Override
+    public void onNotFound(Address address, long requestedAt) {
+        history.add(Kind.DENIED, destination, now(), names.destination(address), since(requestedAt));
+    }
+
     /** Not history, but a driver needs it to find the hot destinations' floodfills. */
     @Override
     public void onReplicas(List<Contact> floodfills) {

@@ -108,7 +108,8 @@ public enum Kind {
     MACHINE(
             Subject.HOST,
             Arrays.stream(Gauge.values()).map(gauge -> number(code(gauge))).toArray(Field[]::new)),
-    RENEWED(Subject.DESTINATION);
+    RENEWED(Subject.DESTINATION),
+    DENIED(Subject.DESTINATION, number("target"), number("took_ms"));
 
     /** The columns that every row starts with. */
     public static final int WHO = 0;

@@ -79,7 +79,9 @@ final class WaitFigures {
         if (excuses(conversation.sender(), fate)) return;
         count(deadReasons, fate);
         notFound.add(
-                fate.reason() == Reason.NOT_FOUND ? Distribution.between(fate.scheduledAt(), fate.gaveUpAt()) : NEVER);
+                fate.reason() == Reason.NOT_FOUND || fate.reason() == Reason.NO_RECORD
+                        ? Distribution.between(fate.scheduledAt(), fate.gaveUpAt())
+                        : NEVER);
     }
 
     private void addReal(Transcript conversation, Fate fate) {
@@ -109,7 +111,7 @@ final class WaitFigures {
 
     private static void count(Map<String, Long> counts, Fate fate) {
         Reason reason = fate.reason();
-        counts.merge(reason == null ? "no_answer" : Kind.code(reason), 1L, Long::sum);
+        counts.merge(reason == null ? "no_answer" : reason.code(), 1L, Long::sum);
     }
 
     void write(ObjectNode report, Floor floor) {

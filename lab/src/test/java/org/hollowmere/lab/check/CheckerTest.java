@@ -278,18 +278,71 @@ class CheckerTest {
 
     @Test
     void catchesNotFoundOfAPublishedAddress() throws IOException {
-        run.add(Kind.RENEWED, 9, 12_000);
-        failAsNotFound();
-        assertStories("absence", "failed as not_found, though floodfills had acknowledged the record of destination 9");
+        run.add(Kind.RENEWED, 9, -29_000);
+        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
+        assertStories("absence", "was told that destination 9 (router 9) is not online");
     }
 
     @Test
     void alsoJustAfterARestart() throws IOException {
+        restart(9, -4_000);
+        run.add(Kind.RENEWED, 9, -1);
+        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
+        run.add(Kind.PROBED, 9, 2_000);
+        assertStories("absence", "is not online");
+    }
+
+    @Test
+    void andOfOneWhoseRenewalsAreLost() throws IOException {
+        run.add(Kind.RENEWED, 9, -100_000);
+        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
+        assertStories("absence", "It was (unrenewed)");
+    }
+
+    @Test
+    void andOfOneThatWasCutOffUntilJustNow() throws IOException {
+        run.add(Kind.RENEWED, 9, -100_000);
+        run.add(Kind.ISOLATED, 9, -90_000, -1);
+        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
+        assertStories("absence", "It was (just_back)");
+    }
+
+    @Test
+    void andWhenItsReaderIsCutOff() throws IOException {
+        run.add(Kind.RENEWED, 9, -1_000);
+        run.add(Kind.ISOLATED, 1, -90_000, 90_000);
+        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
+        assertStories("absence", "It was (reader_cut_off)");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 200000, 1", "-1000, -500, 0"})
+    void butNotOfOneThatIsNewOrDead(long renewedAt, long killedAt, int excused) throws IOException {
+        run.add(Kind.RENEWED, 9, renewedAt);
+        history.killed(killedAt, 9);
+        run.add(Kind.DENIED, 1, 1_000, 9, 1_000);
+        JsonNode report = run.report();
+        assertThat(report.get("stories")).isEmpty();
+        assertThat(report.at("/checked/absence").asInt()).isOne();
+        assertThat(report.at("/excused/absence_starting").asInt()).isEqualTo(excused);
+    }
+
+    @Test
+    void catchesAMessageThatFailsForWantOfAPublishedRecord() throws IOException {
+        run.add(Kind.RENEWED, 9, 12_000);
+        failForWantOfARecord();
+        assertStories(
+                "absence",
+                "failed for want of a record, though floodfills had acknowledged the record of destination 9");
+    }
+
+    @Test
+    void alsoOneJustAfterARestart() throws IOException {
         restart(9, 33_000);
         run.add(Kind.RENEWED, 9, 36_000);
         run.add(Kind.PROBED, 9, 55_000);
-        failAsNotFound();
-        assertStories("absence", "failed as not_found");
+        failForWantOfARecord();
+        assertStories("absence", "failed for want of a record");
     }
 
     @Test
@@ -297,8 +350,8 @@ class CheckerTest {
         run.add(Kind.ISOLATED, 1, -90_000, 35_000);
         run.add(Kind.ISOLATED, 9, -90_000, 35_000);
         run.add(Kind.RENEWED, 9, 36_000);
-        failAsNotFound();
-        assertStories("absence", "failed as not_found");
+        failForWantOfARecord();
+        assertStories("absence", "failed for want of a record");
     }
 
     @ParameterizedTest
@@ -307,7 +360,7 @@ class CheckerTest {
     void butCountsItAsExcusedIfThereWasNoRecordToGet(long renewedAt, int cutOff, String excuse) throws IOException {
         run.add(Kind.RENEWED, 9, renewedAt);
         run.add(Kind.ISOLATED, cutOff, 0, 90_000);
-        failAsNotFound();
+        failForWantOfARecord();
         JsonNode report = run.report();
         assertThat(report.get("stories")).isEmpty();
         assertThat(report.at("/excused/" + excuse).asInt()).isOne();
@@ -317,16 +370,16 @@ class CheckerTest {
     void andAsRightIfItsRouterHasDied() throws IOException {
         run.add(Kind.RENEWED, 9, 36_000);
         history.killed(44_000, 9);
-        failAsNotFound();
+        failForWantOfARecord();
         JsonNode report = run.report();
         assertThat(report.get("stories")).isEmpty();
         assertThat(report.get("excused")).isEmpty();
         assertThat(report.at("/checked/absence").asInt()).isOne();
     }
 
-    private void failAsNotFound() {
+    private void failForWantOfARecord() {
         accept(0, 1);
-        history.failed(52_000, 0, 0, NOT_DELIVERED, Reason.NOT_FOUND);
+        history.failed(52_000, 0, 0, NOT_DELIVERED, Reason.NO_RECORD);
     }
 
     private void endConversations(int failed, Reason reason, int delivered) {

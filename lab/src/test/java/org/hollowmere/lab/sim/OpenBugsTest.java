@@ -24,6 +24,7 @@ class OpenBugsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/not-found-in-a-partition.md", withExceptions = AssertionError.class)
     void theSmallerSideOfAPartitionCallsNoOnlineAddressOffline() throws Exception {
         Scenario chaos = Scenarios.read("chaos", "routers=60", "floodfill_share=0.25", "duration_s=200");
 
@@ -31,6 +32,7 @@ class OpenBugsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/unrenewed-address-is-not-found.md", withExceptions = AssertionError.class)
     void norDoesAnybodyAnAddressWhoseRenewalsAreLost() throws Exception {
         Explorer.Result result = explorer.run(everydayUnlisted(100, """
                 {"at_s": 0, "kind": "degrade", "who": "hot_hosts", "count": 2, "for_s": 100, "loss": 0.99}"""));

@@ -283,7 +283,7 @@ public final class StreamNetwork implements RpcTransport {
         }
 
         void fail(Reason reason) {
-            if (reason == Reason.NOT_FOUND) heardAt.put(peer, NOT_FOUND);
+            if (reason.isLackOfRecord()) heardAt.put(peer, NOT_FOUND);
             if (stream != null) {
                 channels.remove(stream);
                 stream.abort(Reason.STREAM_CLOSED);

@@ -16,7 +16,6 @@ import org.hollowmere.core.netdb.record.NetDbRequest;
 import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.netdb.record.ReturnAddress;
 import org.hollowmere.core.netdb.record.RouterInfo;
-import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.client.PathConflicts;
 import org.hollowmere.core.tunnel.client.TraceTag;
@@ -38,13 +37,14 @@ final class AliasLookup {
     private final Alias alias;
     private final Predicate<Address> isNamed;
     private final Aliases.Answer answer;
+    private final Set<RouterId> asked = new HashSet<>();
     private final Set<RouterId> saidNo = new HashSet<>();
     private final PathConflicts conflicts = new PathConflicts();
     private final Timer timer;
     private final long startedAt;
     private int rounds;
     private long today;
-    /** Only the answers of these can end the lookup. The others hold it only if the owner could not reach these. */
+    /** Only these can deny the alias. The others hold it only if the owner could not reach these. */
     private List<RouterInfo> nearest = List.of();
 
     AliasLookup(
@@ -71,8 +71,8 @@ final class AliasLookup {
     }
 
     private void round() {
-        if (rounds > 1 && 2 * denials(nearest) > nearest.size()) {
-            endOrAskAgain();
+        if (rounds > 1 && isDenied()) {
+            fail(LookupClient.Failure.NOT_FOUND);
         } else if (env.now() - startedAt >= GIVE_UP_MILLIS) {
             fail(rounds == 0 ? LookupClient.Failure.NOT_READY : LookupClient.Failure.TIMEOUT);
         } else {
@@ -83,19 +83,16 @@ final class AliasLookup {
         }
     }
 
-    /** Floodfills that have just started, or just become the nearest, may be about to get the entry. */
-    private void endOrAskAgain() {
-        long left = startedAt + RestartTimers.BRIEF_PATIENCE - env.now();
-        if (left <= 0) {
-            fail(LookupClient.Failure.NOT_FOUND);
-        } else {
-            saidNo.clear();
-            timer.after(Math.min(left, RestartTimers.MAX_LOOKUP_PAUSE));
-        }
+    private boolean isDenied() {
+        int denials = countNearest(saidNo);
+        return table.isSteady()
+                && 2 * denials > nearest.size()
+                && Replication.areSure(denials, countNearest(asked) - denials);
     }
 
-    private long denials(List<RouterInfo> among) {
-        return among.stream().map(RouterInfo::id).filter(saidNo::contains).count();
+    private int countNearest(Set<RouterId> among) {
+        return (int)
+                nearest.stream().map(RouterInfo::id).filter(among::contains).count();
     }
 
     /** Sends one round of requests. Returns how long the replies should take, or 0 if nothing could be sent. */
@@ -113,6 +110,7 @@ final class AliasLookup {
             TunnelRpcClient.TunnelPair pair =
                     saidNo.contains(replica.id()) ? null : tunnelRpc.choosePair(conflicts, rounds + i, replica);
             if (pair == null) continue;
+            asked.add(replica.id());
             ReturnAddress replyTo = tunnelRpc.awaitReply(pair, reply -> onReply(replica, day, reply));
             tunnelRpc.send(
                     pair, replica, new NetDbRequest.FindAlias(slot, replyTo), TraceTag.of(TraceTag.Purpose.ALIAS));
@@ -133,6 +131,6 @@ final class AliasLookup {
         }
         // A full slot may have had no room for the true entry.
         boolean denies = entries.size() < AliasSlot.MAX_ENTRIES && day == today;
-        if (denies) saidNo.add(replica.id());
+        if (denies && table.isSteady()) saidNo.add(replica.id());
     }
 }

@@ -10,6 +10,8 @@ public interface LookupObserver {
     /** A lookup requested at {@code requestedAt}, on the monotonic clock, returned this lease set. */
     default void onResolved(Address address, LeaseSet leaseSet, long requestedAt, boolean cached) {}
 
+    default void onNotFound(Address address, long requestedAt) {}
+
     /** A new version is being sent to floodfills. It may never be acknowledged. */
     default void onPublishing(LeaseSet leaseSet) {}
 

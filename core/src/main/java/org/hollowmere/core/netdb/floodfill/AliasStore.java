@@ -20,8 +20,12 @@ public final class AliasStore {
     /** Long enough for an entry to survive a restart of its owner's router. */
     static final long KEEP_MILLIS = 600_000;
 
+    /** An owner who was refused has asked again by then. */
+    private static final long REFUSAL_MILLIS = 60_000;
+
     private final Timers timers;
     private final ExpiringMap<AliasSlot, ExpiringMap<Entry, Entry>> slots;
+    private long refusingUntil = Long.MIN_VALUE;
 
     public AliasStore(Timers timers) {
         this.timers = timers;
@@ -32,13 +36,21 @@ public final class AliasStore {
     public boolean put(AliasSlot slot, Entry entry) {
         ExpiringMap<Entry, Entry> entries = slots.get(slot);
         if (entries == null) {
-            if (slots.isFull()) return false;
+            if (slots.isFull()) {
+                refusingUntil = timers.now() + REFUSAL_MILLIS;
+                return false;
+            }
             entries = new ExpiringMap<>(timers, KEEP_MILLIS, AliasSlot.MAX_ENTRIES);
         }
         if (!entries.has(entry) && entries.isFull()) return false;
         entries.put(entry, entry);
         slots.put(slot, entries);
         return true;
+    }
+
+    /** Whether a slot may be missing only for want of room. */
+    boolean isOverrun() {
+        return timers.now() < refusingUntil;
     }
 
     List<Entry> get(AliasSlot slot) {

@@ -12,6 +12,7 @@ import org.hollowmere.core.netdb.record.NetDbRequest;
 import org.hollowmere.core.netdb.record.Parts;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.WireWriter;
 
 /**
  * Spreads the load of a popular key from a replica to cache nodes. A floodfill that forwards a lookup for such a key is
@@ -75,7 +76,7 @@ final class CacheSubscriptions {
     }
 
     /** QUIET promises the key's next record. A cache node that is not told goes on forwarding its lookups. */
-    void sayQuiet(Link cacheNode, BlindedKey key) {
+    void sayQuiet(Link cacheNode, BlindedKey key, boolean sure) {
         ExpiringMap<Endpoint, Link> cacheNodes = promised.get(key);
         if (cacheNodes == null) {
             if (promised.isFull()) return;
@@ -84,7 +85,10 @@ final class CacheSubscriptions {
         if (cacheNodes.isFull() && !cacheNodes.has(cacheNode.endpoint())) return;
         promised.put(key, cacheNodes);
         cacheNodes.put(cacheNode.endpoint(), cacheNode);
-        if (cacheNode.hasRoomBelow(MAX_QUEUED)) cacheNode.send(NetDbFrame.of(NetDbFrame.QUIET, key.reveal()));
+        if (cacheNode.hasRoomBelow(MAX_QUEUED))
+            cacheNode.send(NetDbFrame.of(
+                    NetDbFrame.QUIET,
+                    new WireWriter().bytes(key.reveal()).flag(sure).toBytes()));
     }
 
     /** {@code change} is the store or renewal that was just accepted. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * out.
  */
 public final class LeaseRecordStore {
-    /** Longer than a record stays fresh, so that a late renewal need not bring the whole record. */
+    /** Much longer than a record stays fresh, so that an owner whose renewals are late is not taken to have gone. */
     private static final long KEEP_MILLIS = 60_000;
 
     private final Environment env;
@@ -69,6 +69,15 @@ public final class LeaseRecordStore {
             if (record != null) records.add(record);
         }
         return records;
+    }
+
+    boolean hasHad(BlindedKey key) {
+        return !held(key).isEmpty();
+    }
+
+    /** Whether a missing record may have been evicted. */
+    boolean isOverrun() {
+        return probation.mayHaveLostOne();
     }
 
     /** The held record with this signature. Null unless the signature covers it. */

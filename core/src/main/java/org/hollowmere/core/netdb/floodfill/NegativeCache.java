@@ -29,43 +29,53 @@ final class NegativeCache {
     /** Each costs a frame to every replica, and one replica can prompt it. */
     private static final int MAX_BEGUN_AT_ONCE = 32;
 
-    /** The replicas that have yet to answer a request to watch. It holds once they are a minority. */
-    private record Request(Set<Link> awaited, int replicas) {}
+    /** It holds once the replicas that are {@code awaited} are a minority. Those are {@code notSure} too. */
+    private record Request(Set<Link> awaited, Set<Link> notSure, int replicas) {}
+
+    private record Watch(long since, boolean sure) {}
 
     private final Environment env;
     private final Links links;
     private final FloodfillTable table;
     private final ExpiringMap<BlindedKey, Request> requests;
-    private final ExpiringMap<BlindedKey, Long> watchedSince;
+    private final ExpiringMap<BlindedKey, Watch> watches;
 
     NegativeCache(Environment env, Links links, FloodfillTable table) {
         this.env = env;
         this.links = links;
         this.table = table;
         requests = new ExpiringMap<>(env.timers(), ANSWER_WITHIN_MILLIS, MAX_BEGUN_AT_ONCE);
-        watchedSince = new ExpiringMap<>(env.timers(), WATCH_MILLIS, MAX_KEYS);
+        watches = new ExpiringMap<>(env.timers(), WATCH_MILLIS, MAX_KEYS);
     }
 
     /** For a lookup. It also renews the watch if that is due. */
     boolean isWatched(BlindedKey key) {
-        Long since = watchedSince.get(key);
-        if (since != null && env.now() >= since + EXTEND_AFTER_MILLIS && !requests.has(key)) watch(key);
-        return since != null;
+        Watch watch = watches.get(key);
+        if (watch != null && env.now() >= watch.since + EXTEND_AFTER_MILLIS && !requests.has(key)) watch(key);
+        return watch != null;
+    }
+
+    boolean areReplicasSure(BlindedKey key) {
+        Watch watch = watches.get(key);
+        return watch != null && watch.sure;
     }
 
     /** It answers our request to watch the key, or else prompts one. */
-    void onQuiet(Link from, BlindedKey key) {
+    void onQuiet(Link from, BlindedKey key, boolean sure) {
         Request request = requests.get(key);
         if (request == null) {
-            if (!watchedSince.has(key) && isReplica(from, key)) watch(key);
-        } else if (request.awaited.remove(from) && 2 * request.awaited.size() < request.replicas) {
-            watchedSince.put(key, env.now());
+            if (!watches.has(key) && isReplica(from, key)) watch(key);
+        } else if (request.awaited.remove(from)) {
+            if (sure) request.notSure.remove(from);
+            if (2 * request.awaited.size() >= request.replicas) return;
+            int doubts = request.notSure.size();
+            watches.put(key, new Watch(env.now(), Replication.areSure(request.replicas - doubts, doubts)));
         }
     }
 
     /** Answers to a request that is still open no longer count. */
     void onRenewed(BlindedKey key) {
-        watchedSince.remove(key);
+        watches.remove(key);
         Request request = requests.get(key);
         if (request != null) request.awaited.clear();
     }
@@ -85,7 +95,7 @@ final class NegativeCache {
             link.send(NetDbFrame.of(NetDbFrame.WATCH, key.reveal()));
             asked.add(link);
         }
-        requests.put(key, new Request(asked, asked.size()));
+        requests.put(key, new Request(asked, new HashSet<>(asked), asked.size()));
     }
 
     private List<RouterInfo> replicas(BlindedKey key) {

@@ -13,5 +13,17 @@ public final class Replication {
     /** A lookup considers only this many floodfills, nearest the key first. */
     public static final int FARTHEST = 24;
 
+    /** The time that owners need to learn that a floodfill has come or gone, and to store their records accordingly. */
+    public static final long SETTLING_MILLIS = 45_000;
+
     private Replication() {}
+
+    /**
+     * Whether replicas are sure enough of a record's absence for a caller to be told "not found".
+     *
+     * @param others those that were asked too, and are silent or not sure. One may be dead or new at any time.
+     */
+    public static boolean areSure(int sure, int others) {
+        return others <= 1 && sure > others;
+    }
 }

@@ -42,6 +42,16 @@ class AliasStoreTest {
         assertThat(aliasStore.get(slot)).containsExactly(truth);
     }
 
+    @Test
+    void itIsUnsureForAMinuteAfterRefusingASlot() {
+        for (int i = 0; i < AliasStore.MAX_SLOTS; i++) aliasStore.put(new AliasSlot(anyId()), truth);
+        assertThat(aliasStore.isOverrun()).isFalse();
+        assertThat(aliasStore.put(slot, truth)).isFalse();
+        assertThat(aliasStore.isOverrun()).isTrue();
+        timers.advance(60_000);
+        assertThat(aliasStore.isOverrun()).isFalse();
+    }
+
     private byte[] anyId() {
         return Bytes.random(random, Id.SIZE);
     }

@@ -2,17 +2,19 @@ package org.hollowmere.core.netdb.floodfill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
-import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
-import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -22,9 +24,10 @@ import org.junit.jupiter.api.Test;
 class HealedPartitionTest {
     private VirtualNetwork network = new VirtualNetwork(20, 14);
     private final Set<Endpoint> minority = new HashSet<>();
+    private final List<Reason> failures = new ArrayList<>();
 
     @Test
-    void visitorsReachAnOwnerThatHasYetToLearnOfItsReplicasReturn() throws Refused {
+    void floodfillsThatWereCutOffDenyNothingUntilOwnersHaveLearntOfTheirReturn() {
         Stream.concat(network.floodfills.stream(), network.relays.stream()).forEach(this::obeyPartition);
         App owner = network.relays.getFirst().host();
         owner.replicas.forEach(replica -> minority.add(replica.endpoint()));
@@ -40,18 +43,20 @@ class HealedPartitionTest {
         minority.clear();
         for (List<App> firstTime : readers) {
             network.run(2_000);
-            for (App reader : firstTime) reader.visit(owner.destination().address());
+            firstTime.forEach(reader -> lookUp(reader, owner.destination().address()));
         }
-        network.run(55_000);
-        assertThat(readers.stream().flatMap(List::stream).flatMap(reader -> reader.failureReasons.stream()))
-                .isEmpty();
-        assertThat(owner.received).hasSize(16);
-        assertThatAnOfflineAddressIsNotFound(readers.getFirst().getFirst());
+        network.run(5_000);
+        assertThat(failures).doesNotContain(Reason.NOT_FOUND);
+
+        network.run(50_000);
+        lookUp(readers.getFirst().getFirst(), Seed.generate(network.random).address(network.crypto));
+        network.run(5_000);
+        assertThat(failures).endsWith(Reason.NOT_FOUND);
     }
 
-    /** The other way round: the owner is cut off with a few floodfills, and is the last to return. */
+    /** The other way round: the owner is cut off with too few floodfills to unsettle its key, and is the last to return. */
     @Test
-    void messagesWaitUntilAnOwnerThatWasCutOffHasPublishedAgain() throws Refused {
+    void norDoTheOthersUntilOwnersThatWereCutOffHavePublishedAgain() {
         network = new VirtualNetwork(40, 14);
         Stream.concat(network.floodfills.stream(), network.relays.stream()).forEach(this::obeyPartition);
         Machine home = network.relays.getFirst();
@@ -67,18 +72,25 @@ class HealedPartitionTest {
         minority.retainAll(Set.of(home.endpoint));
         network.run(20_000);
         for (int ask = 0; ask < 2; ask++, network.run(10_000))
-            reader.connect(owner).send(new Message(new byte[1]));
-        minority.clear();
+            lookUp(reader, owner.destination().address());
+        assertThat(failures).isNotEmpty().doesNotContain(Reason.NOT_FOUND);
+
         network.run(50_000);
-        assertThat(reader.failureReasons).isEmpty();
-        assertThat(owner.received).hasSize(2);
-        assertThatAnOfflineAddressIsNotFound(reader);
+        lookUp(reader, Seed.generate(network.random).address(network.crypto));
+        network.run(5_000);
+        assertThat(failures).endsWith(Reason.NOT_FOUND);
     }
 
-    private void assertThatAnOfflineAddressIsNotFound(App reader) throws Refused {
-        reader.visit(Seed.generate(network.random).address(network.crypto));
-        network.run(15_000);
-        assertThat(reader.failureReasons).containsExactly(Reason.NOT_FOUND);
+    private void lookUp(App reader, Address address) {
+        reader.destination().resolve(address, -1, new Resolver.Answer() {
+            @Override
+            public void onFound(LeaseSet leaseSet) {}
+
+            @Override
+            public void onFailed(Reason reason) {
+                failures.add(reason);
+            }
+        });
     }
 
     private void obeyPartition(Machine machine) {

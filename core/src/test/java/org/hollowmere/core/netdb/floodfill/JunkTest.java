@@ -58,6 +58,7 @@ class JunkTest {
         List<LeaseRecord> late = fill(recordStore, liar, SMALL_SHELF / 4, LEASE_SET);
         fill(recordStore, liar, 2 * SMALL_SHELF, 100);
         assertThat(shareHeld(recordStore, late)).isEqualTo(1);
+        assertThat(recordStore.isOverrun()).isFalse();
 
         fill(recordStore, liar, SMALL_SHELF / 2, LEASE_SET);
         assertThat(shareHeld(recordStore, late))
@@ -65,6 +66,7 @@ class JunkTest {
                 .isBetween(0.25, 0.5);
         assertThat(shareHeld(recordStore, early)).isEqualTo(1);
         assertThat(recordStore.all()).hasSize(SMALL_SHELF);
+        assertThat(recordStore.isOverrun()).isTrue();
     }
 
     /** Promise 3 needs no memory of the newer record: the older one's proof has run out. */
@@ -84,7 +86,7 @@ class JunkTest {
         assertThat(recordStore.put(newer)).isEqualTo(NetDbReply.Status.STORED);
         fill(recordStore, liar, 1, LEASE_SET);
         assertThat(recordStore.put(older)).isEqualTo(NetDbReply.Status.UNSURE);
-        assertThat(recordStore.held(newer.freshness().recordKey())).isNull();
+        assertThat(recordStore.hasHad(newer.freshness().key())).isFalse();
     }
 
     private static List<LeaseRecord> fill(LeaseRecordStore recordStore, LyingFloodfill liar, int count, int size)
@@ -99,7 +101,7 @@ class JunkTest {
 
     private static double shareHeld(LeaseRecordStore recordStore, List<LeaseRecord> records) {
         long held = records.stream()
-                .filter(record -> recordStore.held(record.freshness().recordKey()) != null)
+                .filter(record -> recordStore.hasHad(record.freshness().key()))
                 .count();
         return (double) held / records.size();
     }

@@ -44,19 +44,33 @@ class NegativeCacheTest {
     }
 
     @Test
+    void aWatchIsSureOnlyIfAllReplicasButOneAre() {
+        List<Link> replicas = table.all().stream()
+                .map(replica -> requireNonNull(cacheNode.links.dialPrompted(replica.contact())))
+                .toList();
+        for (int doubting = 0; doubting < 4; doubting++) {
+            var key = new BlindedKey(cacheNode.env.randomKey());
+            negativeCache.onQuiet(replicas.getFirst(), key, true);
+            for (int i = 0; i < replicas.size(); i++) negativeCache.onQuiet(replicas.get(i), key, i >= doubting);
+            assertThat(negativeCache.isWatched(key)).isTrue();
+            assertThat(negativeCache.areReplicasSure(key)).isEqualTo(doubting <= 1);
+        }
+    }
+
+    @Test
     void mostReplicasAreBelievedUntilAnyPushesTheRecord() {
         var key = new BlindedKey(cacheNode.env.randomKey());
         List<Link> replicas = table.all().stream()
                 .map(replica -> requireNonNull(cacheNode.links.dialPrompted(replica.contact())))
                 .toList();
-        negativeCache.onQuiet(replicas.getFirst(), key);
-        replicas.subList(0, 4).forEach(replica -> negativeCache.onQuiet(replica, key));
+        negativeCache.onQuiet(replicas.getFirst(), key, true);
+        replicas.subList(0, 4).forEach(replica -> negativeCache.onQuiet(replica, key, true));
         assertThat(negativeCache.isWatched(key)).isFalse();
-        negativeCache.onQuiet(replicas.get(4), key);
+        negativeCache.onQuiet(replicas.get(4), key, true);
         assertThat(negativeCache.isWatched(key)).isTrue();
 
         negativeCache.onRenewed(key);
-        replicas.forEach(replica -> negativeCache.onQuiet(replica, key));
+        replicas.forEach(replica -> negativeCache.onQuiet(replica, key, true));
         assertThat(negativeCache.isWatched(key)).isFalse();
     }
 
@@ -115,7 +129,7 @@ class NegativeCacheTest {
         int started = 0;
         for (int i = 0; i < KEYS; i++, network.run(100)) {
             var key = new BlindedKey(cacheNode.env.randomKey());
-            for (int repeat = 0; repeat < 20; repeat++) negativeCache.onQuiet(link, key);
+            for (int repeat = 0; repeat < 20; repeat++) negativeCache.onQuiet(link, key, true);
             if (negativeCache.isWatched(key)) started++;
         }
         return started;

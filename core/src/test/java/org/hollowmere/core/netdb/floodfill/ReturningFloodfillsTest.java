@@ -2,23 +2,26 @@ package org.hollowmere.core.netdb.floodfill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
-import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
-import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Floodfills are away for a while, and a person keeps visiting an address whose owner is online throughout. */
+/** Floodfills are away for a while, and a reader keeps asking for an address whose owner is online throughout. */
 @Tag("slow")
 class ReturningFloodfillsTest {
     private final VirtualNetwork network = new VirtualNetwork(8, 12);
@@ -26,6 +29,8 @@ class ReturningFloodfillsTest {
     private final App owner = home.host();
     private App reader = network.relays.getLast().hostUnpublished();
     private final Set<Endpoint> apart = new HashSet<>();
+    private final List<Reason> failures = new ArrayList<>();
+    private int found;
 
     ReturningFloodfillsTest() {
         network.run(60_000);
@@ -33,7 +38,7 @@ class ReturningFloodfillsTest {
 
     @ParameterizedTest
     @ValueSource(longs = {40_000, 95_000})
-    void noVisitFailsAsNotFoundAfterTheyWerePaused(long millis) throws Refused {
+    void afterAPauseTheyDenyNothingUntilTheyHaveCaughtUp(long millis) {
         network.floodfills.forEach(floodfill -> network.evict(floodfill.endpoint));
         keepAsking(millis);
         network.floodfills.forEach(floodfill -> network.settle(floodfill.endpoint, floodfill));
@@ -42,7 +47,7 @@ class ReturningFloodfillsTest {
 
     @ParameterizedTest
     @ValueSource(longs = {8_000, 40_000, 95_000, 700_000})
-    void norIfTheyWereCutOffTogether(long millis) throws Refused {
+    void norIfTheyWereCutOffTogether(long millis) {
         Stream.concat(network.floodfills.stream(), network.relays.stream()).forEach(this::obeyPartition);
         network.floodfills.forEach(floodfill -> apart.add(floodfill.endpoint));
         keepAsking(millis);
@@ -51,7 +56,7 @@ class ReturningFloodfillsTest {
     }
 
     @Test
-    void notEvenForAReaderThatStartsAfterwards() throws Refused {
+    void notEvenToAReaderThatStartsAfterwards() {
         Stream.concat(network.floodfills.stream(), network.relays.stream()).forEach(this::obeyPartition);
         network.floodfills.forEach(floodfill -> apart.add(floodfill.endpoint));
         network.run(95_000);
@@ -61,18 +66,13 @@ class ReturningFloodfillsTest {
     }
 
     @Test
-    void aLateRenewalIsNoProofThatTheOwnerHasGone() throws Refused {
+    void aLateRenewalIsNoProofThatTheOwnerHasGone() {
         network.evict(home.endpoint);
-        network.run(30_000);
-        reader.connect(owner).send(new Message(new byte[1]));
-        network.run(20_000);
-        network.settle(home.endpoint, home);
-        network.run(30_000);
-        assertThat(reader.failureReasons).isEmpty();
-        assertThat(owner.received).hasSize(1);
+        keepAsking(35_000);
+        assertThat(failures).contains(Reason.NO_RECORD).doesNotContain(Reason.NOT_FOUND);
     }
 
-    private void assertNoFalseDenialWhileTheOwnerIsSlowToLearn() throws Refused {
+    private void assertNoFalseDenialWhileTheOwnerIsSlowToLearn() {
         network.settle(home.endpoint, new VirtualNetwork.Resident() {
             private final long deafUntil = network.now() + 20_000;
 
@@ -89,20 +89,34 @@ class ReturningFloodfillsTest {
             }
         });
         keepAsking(70_000);
-        owner.received.clear();
-        keepAsking(20_000);
-        assertThat(owner.received).isNotEmpty();
-        assertThat(reader.failureReasons).doesNotContain(Reason.NOT_FOUND);
+        assertThat(failures).doesNotContain(Reason.NOT_FOUND);
 
-        reader.visit(Seed.generate(network.random).address(network.crypto));
-        network.run(15_000);
-        assertThat(reader.failureReasons).containsOnlyOnce(Reason.NOT_FOUND);
+        found = 0;
+        keepAsking(20_000);
+        assertThat(found).isPositive();
+        lookUp(Seed.generate(network.random).address(network.crypto));
+        network.run(5_000);
+        assertThat(failures).endsWith(Reason.NOT_FOUND);
     }
 
-    private void keepAsking(long millis) throws Refused {
+    private void keepAsking(long millis) {
         for (long end = network.now() + millis; network.now() < end; network.run(500)) {
-            reader.visit(owner.destination().address());
+            lookUp(owner.destination().address());
         }
+    }
+
+    private void lookUp(Address address) {
+        reader.destination().resolve(address, -1, new Resolver.Answer() {
+            @Override
+            public void onFound(LeaseSet leaseSet) {
+                found++;
+            }
+
+            @Override
+            public void onFailed(Reason reason) {
+                failures.add(reason);
+            }
+        });
     }
 
     private void obeyPartition(Machine machine) {

@@ -5,8 +5,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.membership.MembershipSync;
+import org.hollowmere.core.netdb.membership.Registrars;
 import org.hollowmere.core.netdb.membership.trust.TableJudge;
 import org.hollowmere.core.netdb.record.NetDbReply;
 import org.hollowmere.core.netdb.record.RouterInfo;
@@ -26,10 +28,14 @@ public final class Registrations {
     private static final int FEW_FLOODFILLS = 10;
     private static final long RANK_LASTS_MILLIS = 3_600_000;
 
+    /** After this, a relay that has stopped registering is taken for dead, and not for cut off. */
+    private static final long MISSED_FOR_MILLIS = 600_000;
+
     private final Environment env;
     private final FloodfillTable table;
     private final TableJudge judge;
     private final ExpiringMap<Long, ExpiringMap<Long, RouterInfo>> subnets;
+    private final ExpiringMap<Long, Boolean> recentSubnets;
     private long firstAt = Timers.NEVER / 2;
 
     public Registrations(Environment env, FloodfillTable table, TableJudge judge) {
@@ -37,6 +43,7 @@ public final class Registrations {
         this.table = table;
         this.judge = judge;
         subnets = new ExpiringMap<>(env.timers(), LIFETIME_MILLIS, MAX_SUBNETS);
+        recentSubnets = new ExpiringMap<>(env.timers(), MISSED_FOR_MILLIS, 2 * MAX_SUBNETS);
     }
 
     /**
@@ -55,6 +62,23 @@ public final class Registrations {
         if (members == null) members = new ExpiringMap<>(env.timers(), LIFETIME_MILLIS, Internet.SLOTS);
         members.put(table.position(routerInfo), routerInfo);
         subnets.put(table.subnet(routerInfo), members);
+        recentSubnets.put(table.subnet(routerInfo), true);
+    }
+
+    /**
+     * Whether most relays that should register here have stopped. Floodfills that are cut off together still hear each
+     * other, so nothing else tells them that owners cannot reach them.
+     */
+    public boolean areMostlyMissing(RouterId registrar) {
+        int present = 0;
+        int missing = 0;
+        for (long subnet : recentSubnets.keys()) {
+            if (!table.members(subnet).isEmpty()) continue;
+            if (subnets.has(subnet)) present++;
+            else if (Registrars.of(table, subnet).stream()
+                    .anyMatch(one -> one.id().equals(registrar))) missing++;
+        }
+        return missing > Math.max(1, present);
     }
 
     @Nullable

@@ -1,0 +1,62 @@
+package org.hollowmere.core.netdb.membership;
+
+import java.util.Collections;
+import org.hollowmere.core.netdb.record.Replication;
+import org.hollowmere.core.time.ExpiringMap;
+import org.hollowmere.core.time.Timers;
+
+/**
+ * Tells from the size of a table whether owners can be expected to have the same one. They may not if many floodfills have
+ * just come or gone, or if this is not the larger side of a partition. The latter is the majority rule of a quorum system,
+ * with the largest recent table as the membership.
+ */
+final class Census {
+    /** After this, a majority takes the floodfills that are still missing for dead. */
+    private static final long MEMBERSHIP_MILLIS = 600_000;
+
+    /** A minority cannot tell, as in dynamic voting. But one that really is all that is left must be steady again some day. */
+    private static final long LONGEST_PARTITION_MILLIS = 86_400_000;
+
+    /** The first rounds of gossip only complete what the initial sync missed, as when a network starts all at once. */
+    private static final long FILLING_MILLIS = 6_000;
+
+    private static final int MAX_SIZES = 256;
+
+    private final Timers timers;
+    private final long filledAt;
+    private final ExpiringMap<Integer, Boolean> recentSizes;
+    private final ExpiringMap<Integer, Boolean> settledSizes;
+    private int fewest = Integer.MAX_VALUE;
+    private int most;
+    private int membership;
+    private long majorityAt;
+
+    Census(Timers timers) {
+        this.timers = timers;
+        filledAt = timers.now() + FILLING_MILLIS;
+        recentSizes = new ExpiringMap<>(timers, Replication.SETTLING_MILLIS, MAX_SIZES);
+        settledSizes = new ExpiringMap<>(timers, MEMBERSHIP_MILLIS, MAX_SIZES);
+    }
+
+    void count(int subnets) {
+        if (timers.now() < filledAt) return;
+        recentSizes.put(subnets, true);
+        fewest = Collections.min(recentSizes.keys());
+        most = Collections.max(recentSizes.keys());
+        if (isMinority(subnets) && timers.now() - majorityAt < LONGEST_PARTITION_MILLIS) return;
+        majorityAt = timers.now();
+        settledSizes.put(fewest, true);
+        membership = Collections.max(settledSizes.keys());
+    }
+
+    boolean isSteady(int subnets) {
+        int change = Math.max(most, subnets) - Math.min(fewest, subnets);
+        // Two of eight replicas may change unseen. In a large table, a larger change is seldom all near one key.
+        int tolerated = Math.min(subnets / 4, Math.max(2, subnets / 32));
+        return change <= tolerated && !isMinority(subnets);
+    }
+
+    private boolean isMinority(int subnets) {
+        return 2 * Math.min(fewest, subnets) <= membership;
+    }
+}

@@ -1,0 +1,47 @@
+package org.hollowmere.core.stream;
+
+import org.hollowmere.core.time.Timers;
+
+/** When a caller that has never had an address's record gives up, and what it is then told. */
+public final class RecordWait {
+    /** The patience of a message, which only its own deadline ends. */
+    public static final long WHOLE_TIME = Long.MAX_VALUE;
+
+    /** The second asks other cache nodes and one more distant floodfill, and begins after the caller has asked. */
+    private static final int SURE_LOOKUPS = 2;
+
+    private final long patienceMillis;
+    private long firstLackedAt = Timers.NEVER;
+    private int sureInARow;
+    private boolean lacks;
+
+    /** What was not known when a person asked is not said a few seconds later, when floodfills may only have forgotten. */
+    private boolean staysInDoubt;
+
+    /** @param patienceMillis counted from the first empty answer */
+    public RecordWait(long patienceMillis) {
+        this.patienceMillis = patienceMillis;
+    }
+
+    public void onFailed(Reason reason, long now) {
+        lacks = reason.isLackOfRecord();
+        if (lacks) firstLackedAt = Math.min(firstLackedAt, now);
+        staysInDoubt |= reason == Reason.NO_RECORD && patienceMillis != WHOLE_TIME;
+        sureInARow = reason == Reason.NOT_FOUND && !staysInDoubt ? sureInARow + 1 : 0;
+    }
+
+    /** Whether the last lookup was answered. */
+    public boolean lacksRecord() {
+        return lacks;
+    }
+
+    public boolean isOver(long now) {
+        if (patienceMillis == WHOLE_TIME || !lacks) return false;
+        return sureInARow >= SURE_LOOKUPS || (staysInDoubt && now - firstLackedAt >= patienceMillis);
+    }
+
+    public Reason reason() {
+        if (sureInARow >= SURE_LOOKUPS) return Reason.NOT_FOUND;
+        return lacks ? Reason.NO_RECORD : Reason.TIMEOUT;
+    }
+}

@@ -1,0 +1,121 @@
+package org.hollowmere.core.netdb.floodfill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.router.App;
+import org.hollowmere.core.router.Machine;
+import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.wire.Endpoint;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Floodfills are away for a while, and a person keeps visiting an address whose owner is online throughout. */
+@Tag("slow")
+class VisitsWhileFloodfillsReturnTest {
+    private final VirtualNetwork network = new VirtualNetwork(8, 12);
+    private final Machine home = network.relays.getFirst();
+    private final App owner = home.host();
+    private App reader = network.relays.getLast().hostUnpublished();
+    private final Set<Endpoint> apart = new HashSet<>();
+
+    VisitsWhileFloodfillsReturnTest() {
+        network.run(60_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {40_000, 95_000})
+    void noVisitFailsAsNotFoundAfterTheyWerePaused(long millis) throws Refused {
+        network.floodfills.forEach(floodfill -> network.evict(floodfill.endpoint));
+        keepAsking(millis);
+        network.floodfills.forEach(floodfill -> network.settle(floodfill.endpoint, floodfill));
+        assertNoFalseDenialWhileTheOwnerIsSlowToLearn();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {8_000, 40_000, 95_000, 700_000})
+    void norIfTheyWereCutOffTogether(long millis) throws Refused {
+        Stream.concat(network.floodfills.stream(), network.relays.stream()).forEach(this::obeyPartition);
+        network.floodfills.forEach(floodfill -> apart.add(floodfill.endpoint));
+        keepAsking(millis);
+        apart.clear();
+        assertNoFalseDenialWhileTheOwnerIsSlowToLearn();
+    }
+
+    @Test
+    void notEvenForAReaderThatStartsAfterwards() throws Refused {
+        Stream.concat(network.floodfills.stream(), network.relays.stream()).forEach(this::obeyPartition);
+        network.floodfills.forEach(floodfill -> apart.add(floodfill.endpoint));
+        network.run(95_000);
+        apart.clear();
+        reader = network.join(network.bootstrap()).open(Seed.generate(network.random));
+        assertNoFalseDenialWhileTheOwnerIsSlowToLearn();
+    }
+
+    @Test
+    void aLateRenewalIsNoProofThatTheOwnerHasGone() throws Refused {
+        network.evict(home.endpoint);
+        network.run(30_000);
+        reader.connect(owner).send(new Message(new byte[1]));
+        network.run(20_000);
+        network.settle(home.endpoint, home);
+        network.run(30_000);
+        assertThat(reader.failureReasons).isEmpty();
+        assertThat(owner.received).hasSize(1);
+    }
+
+    private void assertNoFalseDenialWhileTheOwnerIsSlowToLearn() throws Refused {
+        network.settle(home.endpoint, new VirtualNetwork.Resident() {
+            private final long deafUntil = network.now() + 20_000;
+
+            @Override
+            public void hear(VirtualNetwork.Packet packet) {
+                boolean fromFloodfill =
+                        network.floodfills.stream().anyMatch(floodfill -> floodfill.endpoint.equals(packet.from()));
+                if (!fromFloodfill || network.now() >= deafUntil) home.hear(packet);
+            }
+
+            @Override
+            public void turn() {
+                home.turn();
+            }
+        });
+        keepAsking(70_000);
+        owner.received.clear();
+        keepAsking(20_000);
+        assertThat(owner.received).isNotEmpty();
+        assertThat(reader.failureReasons).doesNotContain(Reason.NOT_FOUND);
+
+        reader.visit(Seed.generate(network.random).address(network.crypto));
+        network.run(15_000);
+        assertThat(reader.failureReasons).containsOnlyOnce(Reason.NOT_FOUND);
+    }
+
+    private void keepAsking(long millis) throws Refused {
+        for (long end = network.now() + millis; network.now() < end; network.run(500)) {
+            reader.visit(owner.destination().address());
+        }
+    }
+
+    private void obeyPartition(Machine machine) {
+        network.settle(machine.endpoint, new VirtualNetwork.Resident() {
+            @Override
+            public void hear(VirtualNetwork.Packet packet) {
+                if (apart.contains(packet.from()) == apart.contains(packet.to())) machine.hear(packet);
+            }
+
+            @Override
+            public void turn() {
+                machine.turn();
+            }
+        });
+    }
+}
