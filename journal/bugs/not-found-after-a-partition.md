@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: HealedPartitionTest.messagesWaitUntilAnOwnerThatWasCutOffHasPublishedAgain
+    Test: HealedPartitionTest.norDoTheOthersUntilOwnersThatWereCutOffHavePublishedAgain
     Found by: the check `absence`, in [the fourth rehearsal](../measurements/large-table-rehearsal.md#the-fourth-rehearsal)
 
 A region with a sixth of 5,000 real routers was cut off for a minute. These lookups of its addresses ended as `not_found` after it was back:
@@ -24,5 +24,3 @@ Meanwhile an address that is really offline gets a timeout, and its lookups are 
 | Owners publish faster after a partition | It is worth doing, but only shortens the time |
 
 **Not shown.** This has run only in virtual time, with 40 floodfills. What the repeated lookups cost in a large network was not measured, and the table above suggests that a few owners take longer than it waits. [During the partition](not-found-in-a-partition.md) nothing changes.
-
-Quorums of denials, and the rules that made floodfills unsure, have since been [deleted](../decisions/silence-proves-nothing.md).

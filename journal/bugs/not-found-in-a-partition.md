@@ -1,8 +1,8 @@
 # An address on the other side of a long partition is `not_found`
 
     Findings: K39
-    Status: fixed
-    Test: FalseDenialTest.norOnTheLargerSideOfOne, norOnTheSmallerSide and norAcrossAPartitionOfOverTenMinutes
+    Status: open
+    Test: FalseDenialTest.norIsAPersonOnTheLargerSide and OpenBugsTest (both expected to fail)
     Found by: a model reading the documents and the journal, at bac96f4a
 
 A network is cut into equal halves, and both go on working. For ten minutes each half's floodfills are unsure. Then they take the others for dead, and deny addresses that are online on the other side. Nothing is lost: such a message fails as `not_delivered`, and could not have been delivered.
@@ -26,4 +26,4 @@ That ends when the table has grown past half again, by promotion too, when the f
 
 **The smaller side is wrong too,** which is why this is open again. The checker had left out every reader that was cut off. Without that excuse, `chaos` with 60 routers has 131 denials of published addresses, about a minute into a partition of 30% of the routers. No floodfill had restarted.
 
-**The cure** was to stop [claiming what nobody can know](../decisions/silence-proves-nothing.md). No floodfill denies an address any more, and a message waits for a record as long as it can. It is delivered if the cut ends in time. Otherwise it still fails with the code `not_found`, which now says only that no record came. The argument above stands: nothing can tell an owner that is cut off from a dead one.
+**Messages are cured, and people who wait are not.** [A message now waits for a record](../decisions/silence-proves-nothing.md) for its whole time, and arrives if the cut ends by then. A ping on the larger side is still told `not_found`, and so is a message whose time runs out first. `Census` has taken over `MinorityDetector`'s rule.

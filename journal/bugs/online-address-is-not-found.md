@@ -18,5 +18,3 @@ Trying all of a destination's invitations for every request was simpler, but wou
 **Cost.** Among overlapping requests for an absent address, `not_found` takes up to two lookups. Whoever fills floodfills with aliases makes unknown names time out.
 
 [A partition](not-found-in-a-partition.md) and [the squatter's denial of service](squatted-name-leads-nowhere.md) remain.
-
-Quorums of denials, and the rules that made floodfills unsure, have since been [deleted](../decisions/silence-proves-nothing.md).

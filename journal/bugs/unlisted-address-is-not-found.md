@@ -55,4 +55,4 @@ It also failed `regressions/9485.json`, with 25 lookups. Their readers were on t
 - An owner also skips floodfills that [have its IP address](floodfill-links-address-and-record.md), and those follow no bound. In a small table it has them forget it within seconds. In one of just over 64 subnets, twenty cards can be six of a key's eight nearest, for about one key in a hundred in the minute after a first start. The other two must then be silent too. The search has not shown either.
 - From 24 subnets on, a view could have so few far ends that it skips two common replicas. The quorum of six and the three nearest far ends then decide, as before.
 
-Quorums of denials, and the rules that made floodfills unsure, have since been [deleted](../decisions/silence-proves-nothing.md).
+The rule on common replicas and `ReplicaOrderTest` have since been [replaced](../decisions/silence-proves-nothing.md): `not_found` takes all replicas but one.

@@ -1,8 +1,8 @@
 # An address whose renewals are lost in an overload is called offline
 
     Findings: new
-    Status: fixed
-    Test: FalseDenialTest.norWhenTheyHaveBeenLostForLonger and anOwnerIsNotReadyByTomorrowsKeyAlone
+    Status: open
+    Test: FalseDenialTest, for the part that is cured. Its norIsAPersonWhenTheyHaveBeenLostForLonger and OpenBugsTest (expected to fail) for the rest
     Found by: `sim --explore --unlisted --seed 950071` at 363b3795
 
 A record is fresh for 24 s. Floodfills keep it for 60 s, and meanwhile say *lapsed*, so that a sender waits for an owner that is only late. After that they say `not_found`, though the owner may be running and trying.
@@ -17,4 +17,4 @@ In both, no floodfill had a fresh record of the address. But by reading, an ackn
 
 **What is left.** After a minute without a renewal, no floodfill can tell such an owner from one that has gone. And an acknowledgement for the old key still counts towards `ready` after midnight.
 
-**The cure.** [No lookup gives a verdict any more](../decisions/silence-proves-nothing.md), so a message waits for the next renewal for as long as it can, however long ago the last was. If none comes it fails as `not_found`, which no longer says that the address is offline. Only an acknowledgement for the present day's key counts as published.
+**Since then,** [a message waits for the next renewal](../decisions/silence-proves-nothing.md) for its whole time, however long ago the last was, and [only today's key](ready-by-tomorrows-key.md) makes an owner ready. A person who asks after a minute without a renewal is still told `not_found`.

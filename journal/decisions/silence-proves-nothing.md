@@ -1,18 +1,8 @@
-# No lookup gives a verdict: built, and not yet in use
-
-## Where it stands
-
-It is on a branch that ends in [`f53af4eb`](work-beside-the-tree.md), with its documents. Everything below describes that branch, and not the present release.
-The branch begins with two cures that stand alone, for [a line that slows](../bugs/line-that-slows-never-gets-the-time.md) and [a forwarded relay](../bugs/forwarded-relay-is-called-unreachable.md).
-
-It is held back for two reasons:
-
-- **One test fails, and not all have been run.** `UnlistedOutageTest` sees no `not_found` and no violation, but asks that the checker has judged something, and it now judges only failed messages. That needs a replacement as strict. The lab's other 682 tests pass, as do core's 1,691 and the harness's short plans for routers, slots, drops and the newsroom. (`StreamMemoryTest` passed under Maven's collector only. Under the parallel one it fails without the branch too.) Of the daemon's integration tests, seven classes were run, on this or an earlier commit. The unit tests of mail, the newsroom and the store, the browser's checks and the long searches were not.
-- **It weakens R36 for people who wait.** A model that read it sent pings in place of messages, and left the trouble in place. Seven of `FalseDenialTest`'s twelve cases then got `not_found` for an online address, and four of those pass today. The branch's checker also excuses senders that are cut off and owners with no renewed record, which today's counts as violations. So the branch closes [two](../bugs/not-found-in-a-partition.md) [bugs](../bugs/unrenewed-address-is-not-found.md) partly by changing what `not_found` means. Telling such callers `timeout` would keep R36, but would leave no quick answer for a mistyped address.
+# No lookup gives a verdict
 
 ## The problem
 
-`not_found` is meant as a proof: six of a key's eight replicas have no record, and none has a reason to be unsure. It assumes that readers know where owners store, and that an owner which is online gets its renewals through. Neither always holds.
+`not_found` was a proof: six of a key's eight replicas had no record, and none had a reason to be unsure. It assumed that readers know where owners store, and that an owner which is online gets its renewals through. Neither always holds.
 Each false denial had added a reason to be unsure, until there were eight, beside signed denials, common replicas and *lapsed*. [An honest checker](../bugs/checker-hid-pairs-and-denials.md) still found 83 false denials in 40 seeds. Callers took them for fact: pages said "not online", and libraries erased stored questions.
 
 ## The design
@@ -23,6 +13,24 @@ A model's prototype ended every lookup after two empty answers. That found the r
 
 - **The first lookup still asks all eight replicas,** and so does one every 30 s, and each while the application keeps asking. Only the lookups between end after two answers.
 - **A cache node watches a popular key at all replicas,** and not at one. One honest replica then ends the watch, so the cache node's *quiet* can be believed without signatures. A popular address that has stopped still costs a reader two requests, and none at the replicas. `DeadHotKeyTest` keeps its bounds.
+
+## What a caller is told
+
+The first version said `not_found` after 9 s of empty answers. A model that read it sent pings in place of messages, and left the trouble in place: seven of `FalseDenialTest`'s twelve cases then got `not_found` for an online address, and four of those had passed before. That weakened R36, so it was held back (`f53af4eb`).
+
+| option | result |
+| --- | --- |
+| `not_found` after 9 s | It weakens R36, and a mistyped address takes 11 s |
+| Always `timeout` | A mistyped address is never told from a broken network |
+| **One bit in an empty answer** | R36 is as it was, and a mistyped address takes two lookups, under 2 s |
+
+The bit says whether the floodfill would have the record, if its owner were publishing. **It decides only the word for a caller who has given up.** Nothing waits less or asks less because of it, so a wrong bit costs a message nothing.
+`not_found` takes two lookups in a row with the bit from all replicas but one, where it took six of eight once. Anything less is `timeout`, with a hint that no record has come yet.
+
+The bit needs most of the old grounds for doubt, since each was there for a case that must still not be `not_found`. They are now in three places: the key, `WarmUp`, and `Census`, which looks only at the table's size.
+It replaces `MinorityDetector`, `ReturnCounter` and the changes around each key. Signed denials, their collector, the rule on common replicas and *lapsed* as a result of its own are gone.
+
+Two cache nodes' word is now taken without signatures. So four hostile ones, if all are drawn, can have a person told `not_found`: one time in 10,000 if a tenth of the floodfills are hostile.
 
 ## How long to wait
 
@@ -40,23 +48,24 @@ A model's prototype ended every lookup after two empty answers. That found the r
 | all that fail, of about 65,300 | 14,595 | 14,443 | 14,486 |
 
 The last row is mostly routers that the faults had killed, and its differences are within what other draws give. **Messages get their whole time,** since any limit fails some that could arrive, and promise 4 lets a restart take 45 s.
-People who wait get 9 s, counted from the first empty answer: `ping`, `lookup`, `get`, SOCKS, SAM and its names. Calls to a group's hosts get 0.5 s, since the others can answer and the caller tries again.
+People who wait get 9 s, counted from the first empty answer, unless floodfills are sure: `ping`, `lookup`, `get`, SOCKS, SAM and its names. Calls to a group's hosts get 0.5 s, since the others can answer and the caller tries again.
 
 Among many peers without a record, the pause between lookups grows by 50 ms for each, up to 27 s. So a long list of offline addresses costs one more brief lookup each. That was not measured with `--loads`.
 
 ## What it costs
 
-- A message to an offline address fails after 52 s, and a ping after about 11, where both took one or two if it had been gone for over a minute.
-- **A person who waits is now told `not_found` in cases that were timeouts, or waits:** whenever an online owner has no fresh record for 9 s, as during a slow restart. The hints and pages say that the address may be cut off or overloaded.
+- A message to an offline address fails after 52 s, where it took one or two if the address had been gone for over a minute. A ping takes two lookups, and not one.
+- A person gets `timeout` in place of `not_found` a little more often: if two replicas are silent, or a 32nd of a large table has just come or gone.
 - A fifth more lookup requests in those seeds, which have many dead addresses.
 - Routers of earlier releases do not understand *quiet* as such, and their signed denials are no longer read.
 
 ## Wrong guesses
 
 - Ending a lookup once most replicas had answered lost records that two late, honest replicas had. The silent ones are asked twice, as before.
-- A stream that had met only timeouts for 50 s said `not_found` on the first answer of floodfills that had just come back. It now takes 9 s of such answers.
+- A stream that had met only timeouts for 50 s said `not_found` on the first answer of floodfills that had just come back.
+- That two sure lookups in a row were enough for a person. One who asked 40 s after an owner's last renewal was still waiting when floodfills forgot the record, and got `not_found` for what had been a timeout. A doubt now lasts for the whole of that wait.
 - In a jammed network (`regressions/93201064.json`), a repeated lookup waited behind first ones until its message failed, as `not_found` on an answer 42 s old. That is now a `timeout`.
 - That asking the same eight again would be enough. After a partition, two of sixteen visitors got `not_found` while the record lay at the next eight. Each repeat now asks one of those.
 - The checker first asked that a record be found if it had been there for the message's last 9 s. `regressions/9485.json` failed that, 13 s after a partition had ended. But nothing can be handed over in the last 7 s, so it now asks for 16.
 
-The checker no longer judges single lookups, which claim nothing. It excuses, and counts, messages whose target had no acknowledged record or whose sender was cut off.
+The checker judges every sure lookup as it did, and failed messages besides. Of those it excuses, and counts, the ones whose target had no acknowledged record or whose sender was cut off. [Two](../bugs/not-found-in-a-partition.md) [bugs](../bugs/unrenewed-address-is-not-found.md) are therefore cured for messages only, and stay open.

@@ -31,5 +31,5 @@ To take one up, apply its difference from its base: `git diff --binary BASE TIP 
 | `652b93e9` | `deecd76e` | [A longer first timeout, and fewer acks of gaps](what-links-can-save.md) | `outage` was worse on three seeds of three |
 | `1d4265c9` | `3b1600ef` | Counting packets and wake-ups by kind, with switches for acks and keepalives | It is only for measuring |
 | `f52fc913` | `76cc843e` | [Keeping reflectors open without a wake-up](what-links-can-save.md) | It saves 2.5% of the wake-ups, but a case of `SharedCoresTest` fails with it |
-| `f53af4eb` | `4e819863` | **[Lookups without verdicts](silence-proves-nothing.md).** Its first two commits, `e364a4a0` and `e080b195`, stand alone: they cure a line that slows, and a forwarded relay | One of the lab's tests fails, some modules' have not run, and people who wait can be told `not_found` of an online address |
+| `f53af4eb` | `4e819863` | [Lookups without verdicts](silence-proves-nothing.md), with no bit in an empty answer | People who wait could be told `not_found` of an online address. The tree has a later version |
 | `7f9f2443` | `f53af4eb` | **[Records or addresses](records-or-addresses.md),** on top of that | The floodfills' load is not brought back, and only one test has run |
