@@ -7,6 +7,7 @@ import static org.hollowmere.core.link.Link.Priority.EXPEDITED;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.link.Network.Packet;
 import org.hollowmere.core.wire.Bytes;
@@ -268,5 +269,71 @@ class AttackTest {
         assertThat(newcomers.stream().filter(link -> !link.isAlive()).count())
                 .as("of %d", newcomers.size())
                 .isZero();
+    }
+
+    /** An endpoint's link to a gateway is not held, but what is on it came through tunnels that were accepted. */
+    @Test
+    void norCostAnyFrameOfALinkIntoThatSubnetWhoseAckIsLate() {
+        network.memory = new MemoryPlan(MemoryPlan.SHIPPED.heapBytes() + (2976L << 20), false);
+        Node gateway = network.add();
+        List<Link> crowd = dialMany(gateway, CAPACITY);
+        Link loaded = b.connect(gateway);
+        network.drop = packet -> Packets.id(packet.bytes()) == loaded.id();
+        Node.send(loaded, 0, 4, EXPEDITED);
+        crowd.stream().filter(Link::isAlive).forEach(link -> link.send(Node.frame(0, 4)));
+        dialMany(gateway, 1_200);
+        network.drop = _ -> false;
+        network.run(3_000);
+
+        assertThat(b.counter("link_evictions")).isGreaterThan(1_000);
+        assertThat(gateway.received).containsExactlyInAnyOrder(0, 1, 2, 3);
+    }
+
+    @Test
+    void aFullTableGivesUpIdleLinksBeforeNewDialsThatHaveFrames() {
+        network.memory = MemoryPlan.BASE;
+        Node relay = network.add();
+        List<Node> gateways = Stream.generate(network::add).limit(300).toList();
+        int capacity = MemoryPlan.BASE.count(MemoryPlan.Use.LINKS, LinkTable.BYTES_PER_LINK);
+        for (int i = 0; i < capacity; i++, network.run(1))
+            requireNonNull(relay.links.dialApart(gateways.get(i % 200).contact()))
+                    .send(Node.frame(0, 4));
+        network.run(1_000);
+        assertThat(relay.links.count()).isEqualTo(capacity);
+
+        List<Node> newcomers = gateways.subList(200, 300);
+        for (Node gateway : newcomers)
+            relay.dial(gateway.contact().withoutZeroRttKey()).send(Node.frame(1, 4));
+        network.run(1_000);
+        assertThat(newcomers).allMatch(gateway -> gateway.received.equals(List.of(1)));
+    }
+
+    @Test
+    void aSubnetThatLeavesFramesOnEveryLinkOfTheTableStillCannotKeepOthersOut() {
+        network.memory = MemoryPlan.BASE;
+        Node relay = network.add();
+        var links = new ArrayList<Link>();
+        while (links.size() < MemoryPlan.BASE.count(MemoryPlan.Use.LINKS, LinkTable.BYTES_PER_LINK)) {
+            links.add(requireNonNull(relay.links.dialApart(a.contact())));
+            links.getLast().send(Node.frame(0, 4));
+            network.run(1);
+        }
+        network.run(500);
+        a.frozen = true;
+        for (Link link : links) link.send(Node.frame(1, 4));
+        network.run(100);
+
+        b.dial(relay).send(Node.frame(2, 4));
+        network.run(500);
+        assertThat(relay.received).containsExactly(2);
+    }
+
+    private List<Link> dialMany(Node crowd, int count) {
+        var links = new ArrayList<Link>();
+        for (; links.size() < count; network.run(1)) {
+            links.add(requireNonNull(crowd.links.dialApart(b.contact().withoutZeroRttKey())));
+            links.getLast().hold();
+        }
+        return links;
     }
 }
