@@ -1,8 +1,8 @@
 # A hosting range that returns can find the relays full of spare tunnels
 
     Findings: new
-    Status: open
-    Test: ./hollowmere sim --explore scenarios/open/returning-range.json --out out/returning-range
+    Status: fixed
+    Test: HostingRangesTest.spareTunnelsGiveWayToPoolsThatHaveNone, NearlyFullRelaysTest
 
 **How it showed.** In seed 3048 of `--explore --ranges`, a range with 23 of 44 routers died for a minute. After its return one destination took 49 s to build its tunnels, and was reached after 54.6 s. That breaks promise 4.
 It was one seed of 100. Seven homes with lines of 1.5 Mbit/s held two hops of every path.
@@ -16,3 +16,20 @@ No test is marked as expected to fail, since any change to the router can move t
 
 **Since [the rule for addresses and keys](../decisions/address-or-key.md) that scenario passes,** but only because its draws have moved. Nothing of the cause was changed, so it stays open, with no plan that shows it.
 Another cure to try needs no notice, which would let whoever fills a guard see whose tunnels close. A relay could count the tunnels that it has lately lost to dead neighbours as still there, when it says whether it has room for spares.
+
+## The cure
+
+A model testing b664abbb traced three more seeds to the same cause. In 2031, with no fault, a pool for calls was built at its first use, when spares had taken all room.
+
+**A full relay now asks for spares back** (`SpareRecall`), and owners close outbound ones. Inbound ones stay, so [no lease goes](../decisions/tunnel-rent.md) when someone fills a guard. Counting lost tunnels as present was not built, since it does nothing without a fault.
+
+| failed messages of `--explore --ranges`, one run each | 2031, of 1,093 | 2048 | 7090 |
+| --- | --- | --- | --- |
+| before | 239 | 6 | 2 |
+| each tunnel is asked once | 235 | 0 | 0 |
+| and again every 10 s | 215 | | |
+| and a pool that took two for want of a route gives up the older | 0 | SEED2048 | SEED7090 |
+
+**Wrong guess.** That spares were what filled the relays. Most were pools that had failed to publish while the network formed, and so claimed two tunnels each way for three minutes, however full the relays were.
+
+**What it costs.** Beside a full relay, a pool may have no second outbound tunnel ready. An endpoint whose accomplice fills a guard sees that guard's spare tunnels close. Seed 3048 passed before and after, so the restart itself has no run that shows the cure.

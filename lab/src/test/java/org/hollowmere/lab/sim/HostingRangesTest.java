@@ -2,12 +2,16 @@ package org.hollowmere.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.Scenario;
 import org.hollowmere.lab.scenario.Scenarios;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,6 +24,16 @@ class HostingRangesTest {
     @ValueSource(longs = {2, 17, 1133, 21, 31})
     void everyMessageArrivesWhereRelaysHaveRoomForOneTunnelEachWay(long seed) throws Exception {
         assertThat(problems(RandomRanges.draw(seed))).isEmpty();
+    }
+
+    /** With no fault, spares fill the relays at home while the network forms, before most addresses make their first call. */
+    @Test
+    void spareTunnelsGiveWayToPoolsThatHaveNone(@TempDir Path out) throws Exception {
+        Scenario scenario = RandomRanges.draw(2031);
+        JsonNode report = SimulationTest.run(new Plan(scenario), RandomScenario.settings(scenario, true, false), out);
+
+        assertThat(report.at("/messages/confirmed").asLong()).isPositive();
+        assertThat(report.at("/messages/failed").asLong()).isZero();
     }
 
     /** In 2005 a guard that had been dropped still carried tunnels. In 2000 a former holder was given records only later. */

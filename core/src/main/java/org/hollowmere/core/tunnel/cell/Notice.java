@@ -26,7 +26,9 @@ public record Notice(Kind kind, long target, long waitMillis) {
         TARGET_DELAYED,
         TARGET_STALLED,
         TARGET_OWNER_BEHIND,
-        TARGET_OWNER_FULL
+        TARGET_OWNER_FULL,
+        /** This hop has refused a tunnel for want of room, and asks for this one back if it is a spare. */
+        FULL
     }
 
     public Notice(Kind kind) {
@@ -55,7 +57,7 @@ public record Notice(Kind kind, long target, long waitMillis) {
     }
 
     public boolean isForAnyHop() {
-        return kind == Kind.LEAVING || kind == Kind.CONGESTED || kind == Kind.STALLED;
+        return kind == Kind.LEAVING || kind == Kind.FULL || kind == Kind.CONGESTED || kind == Kind.STALLED;
     }
 
     public Nack nack() {

@@ -8,6 +8,7 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.tunnel.cell.Notice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,34 @@ class NearlyFullRelaysTest {
     }
 
     @Test
+    void onlyOutboundSparesGiveWayToAFullRelay() {
+        assertThat(earlier.tunnelCounts()).allMatch(count -> count >= 2);
+        List<Tunnel.Inbound> leases = List.copyOf(earlier.tunnels().inbound());
+        for (int asked = 0; asked < 2; asked++, network.run(10_000)) {
+            Stream.concat(earlier.tunnels().outbound().stream(), leases.stream())
+                    .toList()
+                    .forEach(this::askFor);
+        }
+
+        assertThat(earlier.tunnels().outbound()).hasSize(1);
+        assertThat(earlier.tunnels().inbound()).isEqualTo(leases);
+    }
+
+    @Test
+    void andNeverTheOneThatWasBuiltForWantOfARoute() {
+        Tunnel.Outbound first = app.tunnels().outbound().getFirst();
+        app.tunnels().onNoRoute();
+        network.run(10_000);
+        Tunnel.Outbound second = app.tunnels().outbound().getLast();
+
+        askFor(second);
+        assertThat(app.tunnels().outbound()).containsExactly(first, second);
+        askFor(first);
+        network.run(10_000);
+        assertThat(app.tunnels().outbound()).containsExactly(second);
+    }
+
+    @Test
     void aPoolIsStarvedOnlyWhenItsLastTunnelCannotBeReplaced() {
         ((OwnedTunnel) app.tunnels().outbound().getFirst()).onLost();
         assertThat(app.tunnels().isStarved()).isFalse();
@@ -63,6 +92,10 @@ class NearlyFullRelaysTest {
         network.run(10_000);
 
         assertThat(app.tunnels().isStarved()).isTrue();
+    }
+
+    private void askFor(Tunnel tunnel) {
+        ((OwnedTunnel) tunnel).onNotice(new Notice(Notice.Kind.FULL), guards.getFirst());
     }
 
     private void reserveAtEveryRelay(int tunnels) throws ReflectiveOperationException {
