@@ -30,6 +30,6 @@ A model testing b664abbb traced three more seeds to the same cause. In 2031, wit
 | and again every 10 s | 215 | | |
 | and a pool that took two for want of a route gives up the older | 0 | SEED2048 | SEED7090 |
 
-**Wrong guess.** That spares were what filled the relays. Most were pools that had failed to publish while the network formed, and so claimed two tunnels each way for three minutes, however full the relays were.
+**Wrong guesses.** That a pool could try to replace the spare at once. Its refusals made it give back an inbound tunnel too, which its peers can see (`RoomShortageTest`), so it now waits. And that spares were what filled the relays. Most were pools that had failed to publish while the network formed, and so claimed two tunnels each way for three minutes, however full the relays were.
 
 **What it costs.** Beside a full relay, a pool may have no second outbound tunnel ready. An endpoint whose accomplice fills a guard sees that guard's spare tunnels close. Seed 3048 passed before and after, so the restart itself has no run that shows the cure.

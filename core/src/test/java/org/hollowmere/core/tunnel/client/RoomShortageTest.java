@@ -2,7 +2,6 @@ package org.hollowmere.core.tunnel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.router.App;
@@ -40,10 +39,10 @@ class RoomShortageTest {
         assertThat(refused.paths).hasSize(builds);
     }
 
-    /** Their peers would otherwise see that they share a router. */
+    /** Their peers would otherwise see that they share a router. The full relays have asked for the outbound spares. */
     @Test
-    void theRoutersOtherDestinationsKeepTheirs() {
-        assertThat(sibling.tunnelCounts()).containsExactly(2, 2, 2, 2);
+    void theRoutersOtherDestinationsKeepTheirInboundOnes() {
+        assertThat(sibling.tunnelCounts()).containsExactly(1, 2, 1, 2);
     }
 
     @Test
@@ -86,8 +85,8 @@ class RoomShortageTest {
         assertThat(late.tunnelCounts()).containsExactly(2, 2, 2, 2);
     }
 
+    /** Every path begins at one of these. A floodfill with no room for its replies would shed its tunnels. */
     private void limitRelays(int kbit) {
-        Stream.concat(network.floodfills.stream(), network.relays.stream())
-                .forEach(relay -> relay.router().limitUplink(kbit));
+        network.relays.forEach(relay -> relay.router().limitUplink(kbit));
     }
 }

@@ -32,16 +32,24 @@ class SquatterTest {
         assertThat(build(relay)).isInstanceOf(BuildReply.Accepted.class);
     }
 
+    /** Owners give outbound spares back by their own choice, and the squatters then take those places too. */
     @Test
-    void fullRelaysRefuseBuildsAndKeepAnIdleTunnel() throws Malformed {
-        App owner = network.relays.getLast().hostUnpublished();
+    void fullRelaysRefuseBuildsAndKeepEveryIdleTunnelThatIsNeeded() throws Malformed {
+        App owner = network.relays.getLast().host();
         network.run(30_000);
-        Tunnel.Outbound tunnel = owner.tunnels().outbound().getFirst();
-        for (Machine hop : hopsOf(tunnel)) squat(hop, RateClass.CHAT);
-        network.run(10_000);
-        for (Machine hop : hopsOf(tunnel)) assertThat(build(hop)).isInstanceOf(BuildReply.Refused.class);
+        List<Tunnel.Outbound> outbound = List.copyOf(owner.tunnels().outbound());
+        List<Tunnel.Inbound> inbound = List.copyOf(owner.tunnels().inbound());
+        List<Machine> hops = Stream.concat(outbound.stream(), Stream.of(inbound.getFirst()))
+                .flatMap(tunnel -> hopsOf(tunnel).stream())
+                .distinct()
+                .toList();
+        for (int round = 0; round < 2; round++, network.run(10_000)) {
+            for (Machine hop : hops) squat(hop, RateClass.CHAT);
+        }
+        for (Machine hop : hops) assertThat(build(hop)).isInstanceOf(BuildReply.Refused.class);
         network.run(1_000);
-        assertThat(tunnel.isInService()).isTrue();
+        assertThat(outbound).anyMatch(Tunnel::isInService);
+        assertThat(inbound).allMatch(Tunnel::isInService);
     }
 
     private List<Machine> hopsOf(Tunnel tunnel) {
