@@ -28,7 +28,7 @@ A model testing b664abbb traced three more seeds to the same cause. In 2031, wit
 | before | 239 | 6 | 2 |
 | each tunnel is asked once | 235 | 0 | 0 |
 | and again every 10 s | 215 | | |
-| and a pool that took two for want of a route gives up the older | 0 | SEED2048 | SEED7090 |
+| and a pool that took two for want of a route gives up the older | 0 | 0 | 0 |
 
 **Wrong guesses.** That a pool could try to replace the spare at once. Its refusals made it give back an inbound tunnel too, which its peers can see (`RoomShortageTest`), so it now waits. And that spares were what filled the relays. Most were pools that had failed to publish while the network formed, and so claimed two tunnels each way for three minutes, however full the relays were.
 
