@@ -18,7 +18,7 @@ public final class RecordWait {
     /** What was not known when a person asked is not said a few seconds later, when floodfills may only have forgotten. */
     private boolean staysInDoubt;
 
-    /** @param patienceMillis counted from the first empty answer */
+    /** The patience counts from the first empty answer. */
     public RecordWait(long patienceMillis) {
         this.patienceMillis = patienceMillis;
     }
