@@ -1,7 +1,7 @@
 # A long encrypted chat needs free room for its upgrade
 
-    Status: open
-    Test: FullDiskTest.anEncryptedFileIsUpgradedInTheRoomThatItsJournalKeeps (expected to fail)
+    Status: fixed
+    Test: FullDiskTest.anEncryptedFileIsUpgradedInTheRoomThatItsJournalKeeps
 
 **Found by** a model that was attacking the cures of b664abbb's bugs, on real processes.
 
@@ -9,4 +9,5 @@
 
 **Cause.** [Disguising its shared values](locked-histories-name-each-other.md) rewrites every delivery's row in one transaction, and each row grows by 48 bytes.
 
-**Left to try.** Go in steps, with a stored cursor, and seal only the tags of deliveries that still wait, since the others are never read again and can be 0.
+**Cure.** It goes in steps that the free room allows, and each stores how far it has come. A delivery's tag is masked with a keyed hash of its number, which adds four bytes.
+Setting the tags of finished deliveries to 0 was the first idea, but would not have helped a file with many that wait.

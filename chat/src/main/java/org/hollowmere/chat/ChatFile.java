@@ -19,7 +19,7 @@ import org.hollowmere.text.Text;
 
 /** One person's address book, history and outbox, in an SQLite file that one program has open at a time. {@link Columns} encrypts it. */
 final class ChatFile implements Closeable {
-    private static final int VERSION = 5;
+    private static final int VERSION = 6;
 
     /** The first that could be encrypted. */
     private static final int VERSION_WITH_KEY = 4;
@@ -90,6 +90,12 @@ final class ChatFile implements Closeable {
             "CREATE INDEX heard_by_person ON heard (person)",
             "INSERT INTO heard SELECT person, first, last FROM seen WHERE first != 0");
 
+    /** {@code disguising} has how far {@link SharedValues} has come. Earlier versions did not note that someone was forgotten. */
+    private static final List<String> TO_VERSION_6 = List.of(
+            "CREATE TABLE disguising (pass INTEGER PRIMARY KEY, done_up_to INTEGER NOT NULL)",
+            "CREATE TABLE has_forgotten (yes INTEGER PRIMARY KEY)",
+            "INSERT INTO has_forgotten SELECT 1 FROM owner LIMIT 1");
+
     final Database database;
     final Columns columns;
     final AddressBook book;
@@ -126,13 +132,13 @@ final class ChatFile implements Closeable {
                 .orElseThrow(() -> new IOException("another chat has it open"));
         Closeable opened = lock;
         try {
-            int version = Database.versionAmong(file, VERSION, 1, 2, 3, 4);
+            int version = Database.versionAmong(file, VERSION, 1, 2, 3, 4, 5);
             Columns columns = unlock(file, version, passphrases);
             var chat = new ChatFile(folder, Database.open(file, VERSION, changesSince(0)), columns, lock, clock);
             opened = chat;
             chat.room.keepJournal();
             new Eraser(chat).eraseLooseParts();
-            new SharedValues(chat.database, columns, chat.book).disguiseIfDue();
+            new SharedValues(chat.database, columns, chat.book, chat.room).disguiseIfDue();
             chat.mentions.eraseUnknownIfDue();
             chat.tombstones.expire();
             chat.history.giveAgain();
@@ -200,7 +206,7 @@ final class ChatFile implements Closeable {
     }
 
     private static List<String> changesSince(int version) {
-        return Stream.of(VERSION_1, TO_VERSION_2, TO_VERSION_3, TO_VERSION_4, TO_VERSION_5)
+        return Stream.of(VERSION_1, TO_VERSION_2, TO_VERSION_3, TO_VERSION_4, TO_VERSION_5, TO_VERSION_6)
                 .skip(version)
                 .flatMap(List::stream)
                 .toList();

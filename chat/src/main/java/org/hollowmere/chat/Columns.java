@@ -35,6 +35,17 @@ record Columns(@Nullable VaultKey key) {
         return key == null || id == 0 ? id : key.sealRepeatably(KIND, NO_TAG, Bytes.of(id));
     }
 
+    /** The tag in a delivery with that stored number, or 0 for none. It is masked, since a seal would treble the row. */
+    long previousTag(long tag, long storedNumber) {
+        return key == null || tag == 0 ? tag : tag ^ Bytes.i64(key.tag(Bytes.of(storedNumber)), 0);
+    }
+
+    /** Version 5 sealed it. */
+    long readPreviousTag(ResultSet row, int column, long storedNumber) throws SQLException, Malformed {
+        long stored = readId(row, column);
+        return row.getObject(column) instanceof byte[] ? stored : previousTag(stored, storedNumber);
+    }
+
     /** A hash that others may have too. */
     byte[] hash(byte[] hash) {
         return key == null ? hash : key.tag(hash);

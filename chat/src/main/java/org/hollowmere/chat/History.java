@@ -42,7 +42,7 @@ record History(Database database, Columns columns, InstantSource clock, Tombston
             int parts,
             Instant time,
             boolean whole,
-            boolean followsGap,
+            Gap gap,
             long number) {}
 
     Optional<Message> get(long id) throws IOException {
@@ -145,9 +145,10 @@ record History(Database database, Columns columns, InstantSource clock, Tombston
                 late.id);
     }
 
-    void markGapBefore(Contact sender, Post post) throws IOException {
+    void markGapBefore(Contact sender, Post post, Gap gap) throws IOException {
         database.update(
-                "UPDATE message SET follows_gap = 1, unread = 1 WHERE sender = ? AND post = ? AND NOT follows_gap",
+                "UPDATE message SET follows_gap = ?, unread = 1 WHERE sender = ? AND post = ? AND NOT follows_gap",
+                gap.ordinal(),
                 sender.id(),
                 columns.name(post.id()));
     }
@@ -224,7 +225,7 @@ record History(Database database, Columns columns, InstantSource clock, Tombston
                 row.getInt(8),
                 Instant.ofEpochMilli(row.getLong(9)),
                 row.getBoolean(10),
-                row.getBoolean(11),
+                Gap.values()[row.getInt(11)],
                 row.getLong(12));
     }
 }

@@ -14,15 +14,14 @@ record Losses(Database database, InstantSource clock) {
     private static final int MAX_RANGES = 16;
 
     /** Until its date it may yet come, since streams have no order among them. */
-    boolean isBefore(Post post, Contact sender) throws IOException {
+    Gap before(Post post, Contact sender) throws IOException {
         long stored = post.lastStored().number();
-        return stored != post.number()
-                && post.lastStored().hasExpired(clock.instant())
-                && database.number(
-                                "SELECT 1 FROM heard WHERE person = ? AND ? BETWEEN first AND last",
-                                sender.id(),
-                                stored)
-                        == 0;
+        if (stored == post.number() || !post.lastStored().hasExpired(clock.instant())) return Gap.NONE;
+        long heardUpTo =
+                database.number("SELECT max(last) FROM heard WHERE person = ? AND first <= ?", sender.id(), stored);
+        if (heardUpTo >= stored) return Gap.NONE;
+        boolean mayBeForgotten = heardUpTo == 0 && database.number("SELECT count(*) FROM has_forgotten") > 0;
+        return mayBeForgotten ? Gap.LOST_OR_FORGOTTEN : Gap.LOST;
     }
 
     /** Whether it is a part of a file whose first part has expired. */
@@ -45,6 +44,7 @@ record Losses(Database database, InstantSource clock) {
 
     void forget(Contact person) throws IOException {
         database.update("DELETE FROM heard WHERE person = ?", person.id());
+        database.update("INSERT OR IGNORE INTO has_forgotten VALUES (1)");
     }
 
     private void add(long person, long first, long last) throws IOException {

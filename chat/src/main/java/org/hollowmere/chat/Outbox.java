@@ -37,11 +37,15 @@ record Outbox(Database database, Columns columns, InstantSource clock, Tombstone
                 ? last + 1
                 : columns.storedNumber(
                         1 + Platform.current().random().nextLong(Post.MAX_NUMBER / 2), Direction.SENT, person.key());
+        long previous = database.first(
+                        "SELECT last_tag FROM contact WHERE id = ?", row -> columns.readId(row, 1), person.id())
+                .orElseThrow();
         database.update(
-                "INSERT INTO delivery (message, person, number, previous) SELECT ?, id, ?, last_tag FROM contact WHERE id = ?",
+                "INSERT INTO delivery (message, person, number, previous) VALUES (?, ?, ?, ?)",
                 message.id(),
+                person.id(),
                 number,
-                person.id());
+                columns.previousTag(previous, number));
         database.update(
                 "UPDATE contact SET last_number = ?, last_tag = ? WHERE id = ?",
                 number,
@@ -161,6 +165,6 @@ record Outbox(Database database, Columns columns, InstantSource clock, Tombstone
                 row.getInt(4),
                 Instant.ofEpochMilli(row.getLong(5)),
                 row.getLong(6),
-                columns.readId(row, 7));
+                columns.readPreviousTag(row, 7, row.getLong(6)));
     }
 }

@@ -17,10 +17,10 @@ record Receiver(ChatFile file) {
                 isRepeat(message.from(), post) ? Optional.empty() : receiveNew(message.from(), post, replyTo);
         Contact sender = file.book.withKey(message.from()).orElse(null);
         if (sender == null) return filed;
-        boolean followsLoss = followsGap || file.losses.isBefore(post, sender);
-        if (followsLoss && filed.isPresent()) file.history.markGapBefore(sender, post);
-        else if (followsLoss) markGapAlone(sender, post);
-        file.losses.onArrived(post, sender, followsLoss);
+        Gap gap = followsGap ? Gap.LOST : file.losses.before(post, sender);
+        if (gap != Gap.NONE && filed.isPresent()) file.history.markGapBefore(sender, post, gap);
+        else if (gap != Gap.NONE) markGapAlone(sender, post, gap);
+        file.losses.onArrived(post, sender, gap != Gap.NONE);
         return filed;
     }
 
@@ -30,17 +30,17 @@ record Receiver(ChatFile file) {
     }
 
     /** A message with no words stands in for the discarded post, unless the loss is known or is none. */
-    private void markGapAlone(Contact sender, Post discarded) throws IOException {
+    private void markGapAlone(Contact sender, Post discarded, Gap gap) throws IOException {
         var notice =
                 new Post(discarded.id() + "/gap", Post.Kind.TEXT, "", Post.NO_NUMBER, List.of(), "", 0, 1, new byte[0]);
         boolean isKnown = isRepeat(sender.key(), notice)
                 || file.history
                         .find(sender.id(), discarded.id())
-                        .filter(History.Message::followsGap)
+                        .filter(known -> known.gap() != Gap.NONE)
                         .isPresent();
         if (isKnown || sender.blocked() || file.receipts.covers(sender, discarded.number() - 1)) return;
         file.history.add(sender, sender.id(), notice);
-        file.history.markGapBefore(sender, notice);
+        file.history.markGapBefore(sender, notice, gap);
     }
 
     private Optional<History.Message> receiveNew(String from, Post post, @Nullable String replyTo) throws IOException {

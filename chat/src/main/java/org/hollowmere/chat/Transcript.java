@@ -30,8 +30,11 @@ record Transcript(ChatFile file) {
                 ? " to " + contact.name()
                 : message.group().isEmpty() ? "" : " to a group that you are not both in";
         String line = "[%d] %s %s%s%s".formatted(message.id(), TIME.format(message.time()), author, to, body(message));
-        if (message.followsGap()) {
-            String notice = "Something from " + author + " has expired unread, or is lost.";
+        if (message.gap() != Gap.NONE) {
+            String notice = "Something from " + author
+                    + (message.gap() == Gap.LOST
+                            ? " has expired unread, or is lost."
+                            : " is not here. If you did not erase it with /forget, it never came.");
             return message.kind() == Post.Kind.TEXT && message.text().isEmpty() ? notice : notice + "\n" + line;
         }
         String state = isOurs ? state(message) : "";
@@ -51,7 +54,8 @@ record Transcript(ChatFile file) {
             Contact author = file.book.get(message.sender());
             event.putAll(Json.object("from", author.name(), "address", author.key()));
         }
-        if (message.followsGap()) event.put("gap", true);
+        if (message.gap() != Gap.NONE) event.put("gap", true);
+        if (message.gap() == Gap.LOST_OR_FORGOTTEN) event.put("may_be_forgotten", true);
         switch (message.kind()) {
             case TEXT -> event.put("text", message.text());
             case FILE -> event.putAll(Json.object("name", fileName(message), "whole", message.whole()));

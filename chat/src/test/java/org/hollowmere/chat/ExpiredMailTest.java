@@ -8,7 +8,6 @@ import java.util.List;
 import org.hollowmere.client.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Mail expires between two runs of its sender's chat, so that no stream has a gap. */
 class ExpiredMailTest extends ThreePeople {
@@ -56,14 +55,25 @@ class ExpiredMailTest extends ThreePeople {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/forgetting-makes-up-a-loss.md", withExceptions = AssertionError.class)
     void norIsOneWhoseSenderWasForgotten() throws Exception {
         storeLongAgo("/to ben", "Read");
         ben.awaits(1);
         ben.types("/forget ada");
         ada.types("/to ben", "Again");
 
-        assertThat(ben.awaits(1)).doesNotContain("expired");
+        assertThat(ben.awaits(1)).doesNotContain("expired").contains("If you did not erase it with /forget");
+    }
+
+    @Test
+    void forgettingSomeoneElseLeavesNoDoubtOfALossAfterWhatHasCome() throws Exception {
+        ada.types("/to ben", "Read");
+        ben.awaits(1);
+        ben.types("/add cem " + cem.card(), "/forget cem");
+        storeLongAgo("/to ben", "Lost");
+        drops.waitingAt(ben.card()).clear();
+        ada.types("/to ben", "Next");
+
+        assertThat(ben.awaits(1)).startsWith(NOTICE);
     }
 
     @Test

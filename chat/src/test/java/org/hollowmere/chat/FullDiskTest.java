@@ -2,6 +2,7 @@ package org.hollowmere.chat;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -17,11 +18,11 @@ import java.util.Map;
 import org.hollowmere.chat.SimulatedChat.Letter;
 import org.hollowmere.store.platform.Disk;
 import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.sql.Database;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ben's disk has 4 MiB. It notes the most that his file and its journal have taken, which is when the journal is synced. */
 class FullDiskTest {
@@ -31,6 +32,9 @@ class FullDiskTest {
     private final Path root;
     private final Path disk;
     private long peak;
+
+    /** The disk fails when it has been asked so often for its free space. */
+    private int questionsUntilFailure = Integer.MAX_VALUE;
 
     FullDiskTest(@TempDir Path root) {
         this.root = root;
@@ -99,7 +103,6 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/full-chat-cannot-be-upgraded.md", withExceptions = AssertionError.class)
     void anEncryptedFileIsUpgradedInTheRoomThatItsJournalKeeps() throws Exception {
         Path file = disk.resolve("chat.db");
         ChatLock lock = new Person(disk, "").with("a passphrase").lock();
@@ -115,6 +118,39 @@ class FullDiskTest {
                 .close();
 
         assertThat(peak - before).isLessThan(1 << 20);
+    }
+
+    @Test
+    void anUpgradeThatIsCutShortAgainAndAgainChangesEachRowOnce() throws Exception {
+        Path file = disk.resolve("chat.db");
+        ChatLock lock = new Person(disk, "").with("a passphrase").lock();
+        String address = FakeDrops.cardOf("ada").address();
+        try (var chat = ChatFile.open(file, InstantSource.system(), lock)) {
+            chat.database.update(
+                    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1500)"
+                            + " INSERT INTO delivery (message, person, number, previous) SELECT i, ?, i, -i FROM n",
+                    chat.book.meet(address).id());
+            chat.database.update("DELETE FROM disguised");
+        }
+
+        for (int cut = 0; cut < 3; cut++) {
+            questionsUntilFailure = cut == 0 ? 5 : 4;
+            assertThatIOException()
+                    .isThrownBy(() -> ScopedValue.where(Platform.SIMULATED, platformWithSmallDisk())
+                            .call(() -> ChatFile.open(file, InstantSource.system(), lock)));
+            assertThat(Database.peek(file, 6, "SELECT count(*) FROM disguising", row -> row.getInt(1)))
+                    .hasValueSatisfying(passes -> assertThat(passes).isPositive());
+        }
+
+        try (var chat = ChatFile.open(file, InstantSource.system(), lock)) {
+            List<List<Long>> rows = chat.database.query(
+                    "SELECT message, number, previous FROM delivery",
+                    row -> List.of(
+                            row.getLong(1),
+                            chat.columns.numberInPost(row.getLong(2), Columns.Direction.SENT, address),
+                            -chat.columns.readPreviousTag(row, 3, row.getLong(2))));
+            assertThat(rows).hasSize(1500).allSatisfy(row -> assertThat(row).containsOnly(row.getFirst()));
+        }
     }
 
     @FunctionalInterface
@@ -150,7 +186,10 @@ class FullDiskTest {
         Platform real = Platform.current();
         Disk small = proxy(Disk.class, (_, method, values) -> {
             boolean isSmall = values[values.length - 1] instanceof Path path && path.startsWith(disk);
-            if (isSmall && method.getName().equals("freeSpace")) return Math.max(0, DISK_BYTES - used());
+            if (isSmall && method.getName().equals("freeSpace")) {
+                if (questionsUntilFailure-- == 0) throw new IOException("the disk has gone");
+                return Math.max(0, DISK_BYTES - used());
+            }
             if (isSmall && values[0] instanceof FileChannel) peak = Math.max(peak, used());
             return method.invoke(real.disk(), values);
         });
