@@ -141,13 +141,6 @@ final class NewsroomCommand {
         });
     }
 
-    @SuppressWarnings("DoNotCallSuggester") // The command line calls it, for those who follow an earlier guide.
-    @Command(name = "remove-host", hidden = true)
-    void removeHost(@Parameters(paramLabel = "NUMBER") String host) throws Problem {
-        throw new Problem(
-                "A host is replaced, and never just removed.", "Run `hollowmere newsroom replace-host " + host + "`.");
-    }
-
     @Command(name = "renew", description = "Sign the roster again, before it expires.")
     void renew(
             @Option(
@@ -234,11 +227,6 @@ final class NewsroomCommand {
                             description =
                                     "Reopen hosts that wait for lost disks. Desks and sources are warned that mail may be missing.")
                     boolean acceptLoss,
-            // Scripts may still give these. Publishing waits for no host now, so they change nothing.
-            @Option(
-                            names = {"--abandon", "--force"},
-                            hidden = true)
-                    boolean unused,
             @Option(
                             names = "--invitation",
                             paramLabel = "INVITATION",
