@@ -27,7 +27,7 @@ NOT_A_READER = "not in the newsroom", "Messages that this desk could not open"
 IF_BEFORE = ". If you wrote before then, they may have lost"
 ONLY_TWO_HOSTS = "The group has only two hosts, and stops when either does."
 AUTHOR_HAS_LEFT = "not one of this newsroom"
-WRONG_DATE = "This computer’s date is"
+WRONG_DATE = "This device’s date is"
 
 # Nothing that a load does can make these true.
 NEVER_TRUE = (

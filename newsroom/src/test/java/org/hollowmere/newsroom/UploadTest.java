@@ -178,7 +178,7 @@ class UploadTest {
             assertThatThrownBy(visit::read).hasMessageContaining("The network cannot be reached");
             var stages = new HashSet<Upload.Stage>();
             assertThatThrownBy(() -> visit.send("The ledger", List.of(), (stage, _, _) -> stages.add(stage)))
-                    .hasMessageContaining("This computer lost its connection");
+                    .hasMessageContaining("This device lost its connection");
             assertThat(stages).contains(Upload.Stage.OFFLINE).doesNotContain(Upload.Stage.WAITING);
         }
     }

@@ -7,11 +7,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PhoneWordsTest {
     @Test
-    @ExpectedToFail(value = "journal/bugs/phone-is-called-a-computer.md", withExceptions = AssertionError.class)
     void theWebPageDoesNotCallAPhoneAComputer() throws IOException {
         Map<String, String> shown = new HashMap<>(Text.all());
         shown.keySet()
