@@ -18,7 +18,7 @@ Checking the table, merging lists of relays and answering every other floodfill'
 [That run](../measurements/forty-thousand-again.md) reported 28 misses of 14,578, with a median of 7.1 s and a p99 of 32.
 
 - **Four are real,** and took 46 to 55 s. Three were on one machine. They were ready after 18, 25, 45 and 50 s.
-- **24 were never probed.** They belong to six routers, and were ready after 4 to 31 s. `Driver.resume` chooses each router's prober when the machine returns, and ignores the plan's later faults.
+- **24 were never probed.** They belong to six routers, and were ready after 4 to 31 s. `Driver.resume` chose each router's prober when the machine returned, and ignored the plan's later faults.
   Churn had killed the prober of each of the three pairs. So nothing is known of whether they could be reached.
 
-The benchmark has not been changed. Its probes should come from a survivor that stays up, as the simulator's do.
+The benchmark now takes a prober that the plan leaves alone (`PlanTest.aMachineThatReturns…`). It is still on the same machine, since no other knows of the return.

@@ -82,19 +82,13 @@ final class Driver implements FaultScheduler.Stage {
             if (slot.isWanted()) returning.add(slot);
             else slot.switchOn(false);
         }
-        List<RouterSlot> probers = returning.stream()
-                .filter(slot -> slot.planned().destinations() > 0)
-                .toList();
+        List<PlannedRouter> inOrder =
+                returning.stream().map(RouterSlot::planned).toList();
         for (int i = 0; i < returning.size(); i++) {
             RouterSlot slot = returning.get(i);
             long t = timers.now() + Math.min(share.rampMillis(), LONGEST_RETURN_MILLIS) * i / returning.size();
             at(t, () -> slot.switchOn(true));
-            // No other machine knows of this restart, so the probes come from a router that came back earlier.
-            int place = probers.indexOf(slot);
-            if (place < 0 || probers.size() < 2) continue;
-            RouterSlot prober = probers.get(place == 0 ? 1 : place / 2);
-            plan.probesAfterOutage(slot.planned(), prober.planned().firstDestination(), t + plan.trafficStart())
-                    .forEach(prober::expect);
+            plan.probesAfterOutage(inOrder, i, t + plan.trafficStart()).forEach(this::probe);
         }
     }
 

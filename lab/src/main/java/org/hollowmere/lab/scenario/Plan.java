@@ -184,9 +184,13 @@ public final class Plan {
         return probes.after(fault);
     }
 
-    /** The probes for a restart that no scenario asked for, as when a real machine comes back from a power cut. */
-    public List<Conversation> probesAfterOutage(PlannedRouter restarted, int prober, long at) {
-        return probes.afterOutage(restarted, prober, at);
+    /**
+     * The probes for a restart that no scenario asked for, as when a real machine comes back from a power cut.
+     *
+     * @param returning the machine's routers, in the order of their starts
+     */
+    public List<Conversation> probesAfterOutage(List<PlannedRouter> returning, int place, long at) {
+        return probes.afterOutage(returning, place, at);
     }
 
     /** How long the receiving application takes for each message of this conversation. */

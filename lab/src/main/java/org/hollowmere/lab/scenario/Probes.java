@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -85,10 +86,19 @@ final class Probes {
         return probes;
     }
 
-    List<Conversation> afterOutage(PlannedRouter restarted, int prober, long at) {
+    /** No other machine knows of it, so they come from one of its own routers: an early one, that no fault will stop. */
+    List<Conversation> afterOutage(List<PlannedRouter> returning, int place, long at) {
+        PlannedRouter restarted = returning.get(place);
         if (at >= end || !restarted.line().published()) return List.of();
+        Optional<PlannedRouter> prober = IntStream.range(0, returning.size())
+                .mapToObj(i -> returning.get((place / 2 + i) % returning.size()))
+                .filter(it -> !it.equals(restarted) && it.destinations() > 0)
+                .filter(it -> presence.isUntroubled(it.index(), at, at + TRY_FOR_MILLIS))
+                .findFirst();
+        if (prober.isEmpty()) return List.of();
+        int from = prober.get().firstDestination();
         return IntStream.range(restarted.firstDestination(), restarted.firstDestination() + restarted.destinations())
-                .mapToObj(target -> series(FIRST_OUTAGE_ID + at * hosts.length + target, prober, target, at))
+                .mapToObj(target -> series(FIRST_OUTAGE_ID + at * hosts.length + target, from, target, at))
                 .toList();
     }
 

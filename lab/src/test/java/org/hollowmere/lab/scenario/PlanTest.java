@@ -111,6 +111,30 @@ class PlanTest {
     }
 
     @Test
+    void aMachineThatReturnsProbesEachOfItsRoutersFromOneThatThePlanDoesNotKill() throws BadScenario {
+        Plan plan = Scenarios.plan("restart", "routers=300");
+        long at = plan.faults().stream()
+                        .filter(fault -> fault.change() instanceof Change.Kill)
+                        .findFirst()
+                        .orElseThrow()
+                        .at()
+                - 1;
+        List<PlannedRouter> returning = plan.routers().stream()
+                .filter(router -> router.line().published() && router.destinations() > 0)
+                .toList();
+        assertThat(returning).anyMatch(router -> !plan.isUp(router.index(), at + 1));
+
+        for (int place = 0; place < returning.size(); place++) {
+            PlannedRouter router = returning.get(place);
+            assertThat(plan.probesAfterOutage(returning, place, at))
+                    .hasSize(router.destinations())
+                    .allMatch(probe -> plan.hostOf(probe.from()) != router.index())
+                    .allMatch(probe -> plan.isUp(plan.hostOf(probe.from()), at + 1))
+                    .allMatch(probe -> plan.isUp(plan.hostOf(probe.from()), at + 45_000));
+        }
+    }
+
+    @Test
     void everyRestartedDestinationIsProbedFromARouterThatStaysUp() throws BadScenario {
         Plan plan = Scenarios.plan("restart", "routers=300");
         List<Fault> restarts = plan.faults().stream()
