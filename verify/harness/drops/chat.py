@@ -1,9 +1,10 @@
 """People who use `hollowmere chat`, as its guide says. Only what they type and what it prints is recorded."""
 
 import asyncio
-import functools
 import base64
 import contextlib
+import functools
+import os
 import re
 import subprocess
 from asyncio import sleep
@@ -47,12 +48,16 @@ class Chatter:
         while not (await ask(self.router, "status")).ok:
             await sleep(0.3)
         wakes, run, since, printed = wake and self.sleeps, next(ids), now(), list[str]()
-        options = "--plain", "--keep-names", *["--now"] * wakes
+        options = "--keep-names", *["--now"] * wakes
         words = "chat", "--data", self.router.dir, "--hosts", self.token_file, *options
         if wakes:
             note("woken", router=self.router.n)
         chat = await asyncio.create_subprocess_exec(
-            *tied(args.hollowmere, *words), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+            *tied(args.hollowmere, *words),
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            env=os.environ | {"HOLLOWMERE_PASSPHRASE": "only for this record"},
         )
         keyboard, screen = chat.stdin, chat.stdout
         assert keyboard and screen

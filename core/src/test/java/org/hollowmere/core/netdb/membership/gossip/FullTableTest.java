@@ -260,10 +260,23 @@ class FullTableTest {
         int usual = asked.size();
         asked.clear();
         Machine starved = network.join(known);
-        network.settle(starved.endpoint, new Starved(starved));
+        network.settle(starved.endpoint, new Starved(starved, 2_200));
 
         assertThat(millisToJoin(starved)).isLessThan(45_000);
         assertThat(asked).hasSizeLessThan(2 * usual);
+    }
+
+    @Test
+    void norDoesItAskTheSameOnesAgainAndAgain() {
+        List<VirtualNetwork.Packet> packets = network.capture();
+        Machine quick = network.join(bootstrap());
+        millisToJoin(quick);
+        network.evict(quick.endpoint);
+        Machine starved = network.join(bootstrap());
+        network.settle(starved.endpoint, new Starved(starved, 1_400));
+
+        assertThat(millisToJoin(starved)).isLessThan(30_000);
+        assertThat(bytesOf(starved, packets)).isLessThan(2 * bytesOf(quick, packets));
     }
 
     /** Each ping is a handshake, and every floodfill would send one. */
@@ -458,13 +471,14 @@ class FullTableTest {
     /** A thread that seldom gets a core, and then reads as many packets as the daemon does. */
     private final class Starved implements VirtualNetwork.Resident {
         private static final int PACKETS_PER_TURN = 128;
-        private static final long TURN_MILLIS = 2_200;
 
         private final Machine machine;
         private final Queue<VirtualNetwork.Packet> unread = new ArrayDeque<>();
+        private final long turnMillis;
         private long turnAt;
 
-        Starved(Machine machine) {
+        Starved(Machine machine, long turnMillis) {
+            this.turnMillis = turnMillis;
             this.machine = machine;
         }
 
@@ -476,8 +490,8 @@ class FullTableTest {
         @Override
         public void turn() {
             if (network.now() < turnAt) return;
-            turnAt = network.now() + TURN_MILLIS;
-            machine.router().reportLag(TURN_MILLIS);
+            turnAt = network.now() + turnMillis;
+            machine.router().reportLag(turnMillis);
             for (int i = 0; i < PACKETS_PER_TURN && !unread.isEmpty(); i++) machine.hear(unread.remove());
             machine.turn();
         }
