@@ -75,7 +75,10 @@ final class ChatFile implements Closeable {
     private static final List<String> TO_VERSION_4 =
             List.of(VaultKey.TABLE, "CREATE TABLE plain_by_choice (yes INTEGER)");
 
-    /** An encrypted file has a row in {@code disguised} once {@link SharedValues} has run. */
+    /**
+     * An encrypted file has a row in {@code disguised} once {@link SharedValues} has run. No earlier message becomes a contact's
+     * last stored one, since its reader has no record of what it fetched and discarded.
+     */
     private static final List<String> TO_VERSION_5 = List.of(
             "CREATE TABLE disguised (yes INTEGER)",
             "CREATE TABLE mentions_due (yes INTEGER)",
@@ -84,8 +87,6 @@ final class ChatFile implements Closeable {
             "ALTER TABLE message ADD COLUMN forgotten INTEGER NOT NULL DEFAULT 0",
             "ALTER TABLE contact ADD COLUMN stored_number INTEGER",
             "ALTER TABLE contact ADD COLUMN stored_until INTEGER",
-            "UPDATE contact SET (stored_number, stored_until) = (SELECT number, iif(state = 'RECEIVED', NULL, until)"
-                    + " FROM delivery WHERE person = contact.id AND parts_stored > 0 ORDER BY message DESC LIMIT 1)",
             "CREATE TABLE heard (person INTEGER NOT NULL, first INTEGER NOT NULL, last INTEGER NOT NULL)",
             "CREATE INDEX heard_by_person ON heard (person)",
             "INSERT INTO heard SELECT person, first, last FROM seen WHERE first != 0");

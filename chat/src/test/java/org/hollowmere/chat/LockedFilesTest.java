@@ -109,6 +109,18 @@ class LockedFilesTest extends ThreePeople {
                 .contains("you to ben: One\n    Received by ben.");
     }
 
+    /** Its readers noted nothing of what they fetched and discarded, so they would call that lost. */
+    @Test
+    void noPostNamesAMessageThatB664abbbStored() throws Exception {
+        writeOldFiles();
+        try (var file = ChatFile.open(ada.file(), InstantSource.system(), lockedAda.lock())) {
+            assertThat(file.database.number("SELECT count(*) FROM delivery WHERE state = 'STORED'"))
+                    .isPositive();
+            for (Contact person : file.book.all())
+                assertThat(file.outbox.lastStoredFor(person)).isEqualTo(Post.Stored.NONE);
+        }
+    }
+
     @Test
     void whoeverB664abbbForgotIsTakenOutOfItsLists() throws Exception {
         writeOldFiles();
