@@ -40,9 +40,12 @@ public final class MetadataCleaner implements Screener {
         NameSearch.namesIn(file.findings()).forEach(names::remove);
         file.namesOfOthers().forEach(names::remove);
         if (names.isEmpty() || !NameSearch.canSearch(file.ending())) return Optional.empty();
+        // Only the neutral copy of an archive says by its members' endings what they are. The other has the same
+        // contents.
+        Attachment searched = file.copies().size() > 1 ? file.copies().getFirst() : sent;
         List<String> found = file.cleaned().isEmpty()
                 ? NameSearch.find(List.copyOf(names), file.ending(), sent.stream())
-                : search(new Job(Job.Kind.SEARCH, file.ending(), List.copyOf(names)), sent);
+                : search(new Job(Job.Kind.SEARCH, file.ending(), List.copyOf(names)), searched);
         if (found.isEmpty()) return Optional.empty();
         file.copies().forEach(CleanedCopy::onNameFound);
         return Optional.of(file.withNamesOfOthers(found));

@@ -1,5 +1,7 @@
 package org.hollowmere.cleaner.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -24,6 +26,7 @@ final class Cleaning {
 
     private static final int MAX_DEPTH = 3;
     private static final int MAX_MEMBERS = 20_000;
+    private static final int MAX_NAMES = 5_000;
 
     /** The {@code member} is empty for the file itself. */
     private record Unsearched(String member, String ending, InputStream content) {}
@@ -40,6 +43,7 @@ final class Cleaning {
     private final List<Unsearched> unsearched = new ArrayList<>();
     private long unpacked;
     private int members;
+    private int names;
     private int depth;
 
     /** The path of the member that is being cleaned. */
@@ -74,6 +78,11 @@ final class Cleaning {
         byte[] bytes = copy.bytes();
         unsearched.add(new Unsearched(pathOf(name), copy.ending(), new ByteArrayInputStream(bytes)));
         return Copy.of(copy.ending(), bytes);
+    }
+
+    /** For the words of a file whose copy shows them as a picture. */
+    void searchLater(String words) {
+        unsearched.add(new Unsearched(member, "txt", new ByteArrayInputStream(words.getBytes(UTF_8))));
     }
 
     Copy clean(Original file) throws IOException {
@@ -136,10 +145,12 @@ final class Cleaning {
         unpacked += length;
     }
 
-    /** Details of little weight cannot crowd out a place or a name. */
+    /** Details of little weight cannot crowd out a place. No name is left out, since what is sent is searched for each. */
     void add(Finding finding) {
         int room = finding.kind().compareTo(Finding.Kind.LINK) < 0 ? Report.MAX_FINDINGS : Report.MAX_FINDINGS / 2;
-        if (findings.size() < room) findings.add(finding);
+        if (finding.kind() != Finding.Kind.NAME) {
+            if (findings.size() - names < room) findings.add(finding);
+        } else if (findings.add(finding) && ++names > MAX_NAMES) throw new HeldBack(Verdict.TOO_LARGE);
     }
 
     void add(String field, @Nullable String value) {

@@ -34,9 +34,9 @@ public final class HiddenMembers {
     private static final String ENDINGS =
             "txt|csv|tsv|pdf|rtf|html?|xml|zip|(doc|xls|ppt)x?|od[tspg]|jpe?g|png|gif|tiff?|bmp|mp[34]|wav|mov";
 
-    /** No folder is one. In Windows's code pages for East Asia, a folder's last letter may end in the byte of a tilde. */
+    /** No folder is one. */
     private static final Pattern BACKUP =
-            Pattern.compile("(?is)(.*[/\\\\])?([^/\\\\]*(?<=\\p{ASCII})~|#[^/\\\\]*#|(~|lu)[^/\\\\]*\\.tmp)");
+            Pattern.compile("(?is)(.*[/\\\\])?([^/\\\\]*~|#[^/\\\\]*#|(~|lu)[^/\\\\]*\\.tmp)");
 
     /** Where Word's lock file, and Excel's, have the length of the name in UTF-16. */
     private static final int[] WIDE_NAME_AT = {54, 55};

@@ -1,6 +1,7 @@
 package org.hollowmere.cleaner.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -28,7 +30,7 @@ import org.jsoup.Jsoup;
 
 /**
  * Searches all of what is to be sent for the names, logins and paths that cleaning removed. It needs no list of the places
- * where programs put them. Pictures, pages of PDFs and recordings are made anew from pixels or samples, and have no text.
+ * where programs put them. Pictures and recordings are made anew from pixels or samples, and have no text.
  */
 public final class NameSearch {
     private static final Pattern HOME = Pattern.compile(
@@ -42,6 +44,9 @@ public final class NameSearch {
             "((unknown|microsoft|office|windows|corporation|default|user|author"
                     + "|owner|admin|administrator|guest|anonymous|root|localhost|public|shared|home|none|pc|hp|dell|lenovo) ?)+");
 
+    /** No path, address or number. */
+    private static final Pattern PERSON = Pattern.compile("[\\p{L}\\p{M} .,'’-]+");
+
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}\\p{N}]+");
 
     /** Scripts without capitals put no space, or not always one, around a name. */
@@ -53,7 +58,15 @@ public final class NameSearch {
     /** A word goes on through other elements, since editors split it into runs wherever they like. */
     private static final Set<String> BREAKS = Set.of("p", "h", "c", "si", "v", "s", "tab", "br", "line-break", "text");
 
-    private static final Charset WINDOWS = Charset.forName("windows-1252");
+    /** What Windows, DOS, macOS and Unix have saved text in, around the world. */
+    private static final String CODE_PAGES =
+            "windows-1252 windows-1250 windows-1251 windows-1253 windows-1254 windows-1255"
+                    + " windows-1256 windows-1257 windows-1258 x-windows-874 windows-31j GBK Big5 x-windows-949 IBM850 IBM852 IBM866"
+                    + " x-MacRoman x-MacCyrillic KOI8-U ISO-8859-2 EUC-JP";
+
+    /** As JSON and Java write a letter, and as XML does. */
+    private static final Pattern ESCAPE = Pattern.compile("(?:\\\\u|&#x)(\\p{XDigit}{4});?|&#(\\d{3,5});");
+
     private static final int PIECE = 64 << 10;
     private static final int OVERLAP = 2 << 10;
     private static final int MAX_FOUND = 100;
@@ -64,13 +77,34 @@ public final class NameSearch {
     /** The {@code key} is its longest word, which is far quicker to look for than the pattern. */
     private record Name(String written, String key, Pattern spellings) {}
 
+    /** It counts only with a capital, since many are also plain words. */
+    private record Surname(String key, Pattern spellings) {}
+
+    /** A shorter surname is too often a word, or a part of a code. */
+    private static final int LEAST_SURNAME_LENGTH = 4;
+
     private final List<Name> names = new ArrayList<>();
+    private final List<Surname> surnames = new ArrayList<>();
+
+    /** The first, and those that can write a name which is not ASCII. */
+    private final List<Charset> codePages;
+
     private final boolean homeFolders;
     private final Set<String> found = new LinkedHashSet<>();
 
     private NameSearch(List<String> removed, boolean homeFolders) {
         removed.forEach(this::lookFor);
+        removed.forEach(this::lookForSurnameOf);
         this.homeFolders = homeFolders;
+        List<String> foreign = removed.stream()
+                .filter(name -> !US_ASCII.newEncoder().canEncode(name))
+                .map(name -> Normalizer.normalize(name, Normalizer.Form.NFC))
+                .toList();
+        codePages = Stream.of(CODE_PAGES.split(" ", -1))
+                .filter(page -> CODE_PAGES.startsWith(page)
+                        || foreign.stream().anyMatch(Charset.forName(page).newEncoder()::canEncode))
+                .map(Charset::forName)
+                .toList();
     }
 
     /** The names and paths among them, and the logins in those paths. */
@@ -139,6 +173,15 @@ public final class NameSearch {
                 Pattern.compile(distinctive ? orders : "(?<!" + CASED + ")(" + orders + ")(?!" + CASED + ")")));
     }
 
+    /** That of "Jo Bloggs" and of "Bloggs, Jo". */
+    private void lookForSurnameOf(String name) {
+        List<String> words = words(name);
+        if (words.size() < 2 || !PERSON.matcher(name).matches()) return;
+        String key = name.contains(",") ? words.getFirst() : words.getLast();
+        if (key.length() < LEAST_SURNAME_LENGTH || !isSomebody(key)) return;
+        surnames.add(new Surname(key, Pattern.compile("(?<!\\p{L})(?=\\p{Lu})(?iu:" + key + ")(?!\\p{L})")));
+    }
+
     private List<String> results(String ending, InputStream content) throws IOException {
         try {
             search(ending, content);
@@ -190,7 +233,10 @@ public final class NameSearch {
             int length = kept + content.readNBytes(piece, kept, PIECE - kept);
             String text = new String(piece, 0, length, UTF_8);
             searchText(text);
-            if (text.contains("\ufffd")) searchText(new String(piece, 0, length, WINDOWS));
+            if (text.contains("\\u") || text.contains("&#")) searchText(unescaped(text));
+            if (text.contains("\ufffd")) {
+                for (Charset page : codePages) searchText(new String(piece, 0, length, page));
+            }
             if (text.contains("\0")) {
                 for (Charset wide : List.of(UTF_16LE, UTF_16BE)) searchText(new String(piece, 0, length, wide));
             }
@@ -199,10 +245,22 @@ public final class NameSearch {
         }
     }
 
+    private static String unescaped(String text) {
+        return ESCAPE.matcher(text)
+                .replaceAll(it -> Matcher.quoteReplacement(Character.toString(
+                        it.group(1) == null ? Integer.parseInt(it.group(2)) : Integer.parseInt(it.group(1), 16))));
+    }
+
     private void searchText(String text) {
         String folded = folded(text);
         for (Name name : names) {
             if (folded.contains(name.key) && name.spellings.matcher(folded).find()) add(name.written);
+        }
+        for (Surname surname : surnames) {
+            if (!folded.contains(surname.key)
+                    || found.stream().anyMatch(it -> words(it).contains(surname.key))) continue;
+            Matcher match = surname.spellings.matcher(Normalizer.normalize(text, Normalizer.Form.NFKC));
+            if (match.find()) add(match.group());
         }
         if (homeFolders && (folded.contains("home") || folded.contains("users") || folded.contains("settings"))) {
             HOME.matcher(text).results().forEach(path -> add(path.group()));

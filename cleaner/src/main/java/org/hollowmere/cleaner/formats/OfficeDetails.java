@@ -150,6 +150,6 @@ final class OfficeDetails {
     }
 
     private void add(Finding finding) {
-        if (found.size() < MAX_FINDINGS) found.add(finding);
+        if (found.size() < MAX_FINDINGS || finding.kind() == Finding.Kind.NAME) found.add(finding);
     }
 }

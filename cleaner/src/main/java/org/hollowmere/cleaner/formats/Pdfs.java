@@ -26,6 +26,7 @@ import org.apache.pdfbox.pdmodel.encryption.InvalidPasswordException;
 import org.apache.pdfbox.pdmodel.graphics.color.PDDeviceGray;
 import org.apache.pdfbox.pdmodel.graphics.color.PDDeviceRGB;
 import org.apache.pdfbox.pdmodel.graphics.image.PDImageXObject;
+import org.apache.pdfbox.text.PDFTextStripper;
 
 /** Cleans a PDF by drawing its pages as a screen shows them, on white, and making a new one of those pictures. */
 final class Pdfs {
@@ -53,6 +54,7 @@ final class Pdfs {
             complaints.check();
             byte[] copy = assemble(pages);
             PdfStructure.check(copy, count);
+            cleaning.searchLater(new PDFTextStripper().getText(document));
             return Copy.of("pdf", copy);
         }
     }

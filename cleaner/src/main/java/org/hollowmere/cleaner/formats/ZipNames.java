@@ -15,6 +15,9 @@ final class ZipNames {
     /** Stands for the byte of a backslash where that may be the second half of a letter, as in Shift-JIS, GBK and Big5. */
     static final char UNCERTAIN_BACKSLASH = '\u29f5';
 
+    /** The same for a tilde, which ends the name of an editor's backup. */
+    private static final char UNCERTAIN_TILDE = '\u223c';
+
     private static final Charset SHOWN = Charset.forName("IBM437");
 
     /** The bytes that begin a letter of two: in Shift-JIS, and in GBK, Big5 and the Korean page. */
@@ -30,8 +33,9 @@ final class ZipNames {
         char[] letters = new String(bytes, SHOWN).toCharArray();
         for (IntPredicate beginsPair : FIRST_HALVES) {
             for (int at = 0; at < bytes.length - 1; at++) {
-                if (beginsPair.test(Byte.toUnsignedInt(bytes[at])) && bytes[++at] == '\\')
-                    letters[at] = UNCERTAIN_BACKSLASH;
+                if (!beginsPair.test(Byte.toUnsignedInt(bytes[at]))) continue;
+                if (bytes[++at] == '\\') letters[at] = UNCERTAIN_BACKSLASH;
+                else if (bytes[at] == '~') letters[at] = UNCERTAIN_TILDE;
             }
         }
         String name = new String(letters);
@@ -41,9 +45,10 @@ final class ZipNames {
 
     /** The name as it reads if every letter has one byte. */
     static String ifLettersAreBytes(String name) {
-        return name.contains("/")
-                ? name
-                : name.replace(UNCERTAIN_BACKSLASH, '/').replace('\\', '/');
+        String plain = name.replace(UNCERTAIN_TILDE, '~');
+        return plain.contains("/")
+                ? plain
+                : plain.replace(UNCERTAIN_BACKSLASH, '/').replace('\\', '/');
     }
 
     static boolean hasCertainBackslash(ZipArchiveEntry entry) {
@@ -59,6 +64,8 @@ final class ZipNames {
     }
 
     static byte[] inCodePage(String name) {
-        return name.replace(UNCERTAIN_BACKSLASH, '\\').getBytes(SHOWN);
+        return name.replace(UNCERTAIN_BACKSLASH, '\\')
+                .replace(UNCERTAIN_TILDE, '~')
+                .getBytes(SHOWN);
     }
 }

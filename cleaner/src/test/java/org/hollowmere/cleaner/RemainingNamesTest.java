@@ -1,0 +1,135 @@
+package org.hollowmere.cleaner;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.hollowmere.cleaner.formats.HiddenMembers;
+import org.hollowmere.cleaner.formats.NameSearch;
+import org.hollowmere.cleaner.formats.Verdict;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A name that cleaning takes out of a file's details may also stand in what the file shows. */
+@Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
+class RemainingNamesTest {
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Jo Bloggs | Signed: Jo Bloggs | Jo Bloggs",
+                "Jo Bloggs | Ask Ms Bloggs's office | Bloggs",
+                "Bloggs, Jo | Contact: BLOGGS | BLOGGS",
+                "Jo Bloggs | file:///C:/Users/someone/page.html | /Users/someone"
+            })
+    void aPdfIsAskedAbout(String author, String shown, String named) throws IOException {
+        try (Screening screening = Samples.screen(pdf(author, shown))) {
+            assertThat(screening.verdict()).as(screening.outcome()).isEqualTo(Verdict.NAME_REMAINS);
+            assertThat(screening.outcome()).contains(named);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Jo White | A white van",
+                "Jo White | Whitehall",
+                "Jo Li | Li batteries",
+                "Office User | User guide"
+            })
+    void butNotForAPlainWord(String author, String shown) throws IOException {
+        try (Screening screening = Samples.screen(pdf(author, shown))) {
+            assertThat(screening.verdict()).as(screening.outcome()).isEqualTo(Verdict.CLEANED);
+        }
+    }
+
+    @Test
+    void soIsATextBesideItInAnArchive() throws IOException {
+        String pdf = new String(pdf("Jo Bloggs", "Minutes"), ISO_8859_1);
+        try (Screening screening = Samples.screen(Samples.zip("a.pdf", pdf, "b.txt", "Typed by Bloggs"))) {
+            assertThat(screening.verdict()).isEqualTo(Verdict.NAME_REMAINS);
+            assertThat(screening.outcome()).contains("Bloggs", "b.txt");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Иван Петров, windows-1251",
+        "Иван Петров, IBM866",
+        "Paweł Żółć, windows-1250",
+        "محمد حسن, windows-1256",
+        "王小明, GBK",
+        "山田太郎, Shift_JIS",
+        "Zoë Müller, x-MacRoman"
+    })
+    void aNameIsFoundInTheCodePageOfItsLanguage(String name, String codePage) throws IOException {
+        byte[] table = ("1;" + name + ";20\r\n").getBytes(codePage);
+
+        assertThat(NameSearch.find(List.of(name, "Jo Bloggs"), "csv", new ByteArrayInputStream(table)))
+                .containsExactly(name);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"by\": \"Zo\\u00eb Li\"}", "<by>Zo&#235; Li</by>", "<by>Zo&#x00EB; Li</by>"})
+    void andWhereItsLettersAreEscaped(String text) throws IOException {
+        assertThat(NameSearch.find(List.of("Zoë Li"), "json", new ByteArrayInputStream(text.getBytes(ISO_8859_1))))
+                .containsExactly("Zoë Li");
+    }
+
+    @Test
+    void membersThatKeepTheirNamesAreSearchedWhateverTheirEndings() throws IOException {
+        byte[] logs = Samples.zip("server.log", "login by Jo Bloggs");
+        try (var cleaner = new MetadataCleaner();
+                Screening memo = Samples.screen(pdf("Jo Bloggs", "Minutes"));
+                Screening archive = Samples.screen(logs)) {
+            assertThat(cleaner.checkAgainst(
+                            List.of(memo, archive), archive, archive.copies().getLast()))
+                    .hasValueSatisfying(
+                            checked -> assertThat(checked.namesOfOthers()).containsExactly("Jo Bloggs"));
+        }
+    }
+
+    @Test
+    void hundredsOfOtherNamesDoNotCrowdOneOut() throws IOException {
+        var members = new ArrayList<String>();
+        for (int n = 0; n < 600; n++) members.addAll(List.of("home/user" + n + "x/a.txt", "nothing"));
+        members.addAll(List.of("z.pdf", new String(pdf("Jo Bloggs", "Minutes"), ISO_8859_1), "z.txt", "By Jo Bloggs"));
+        try (Screening screening = Samples.screen(Samples.zip(members.toArray(String[]::new)))) {
+            assertThat(screening.verdict()).isEqualTo(Verdict.NAME_REMAINS);
+            assertThat(screening.outcome()).contains("Jo Bloggs");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"заметки~", "drafts/résumé~"})
+    void anEditorsBackupIsHiddenWhateverItsLastLetter(String path) {
+        assertThat(HiddenMembers.includes(path, Set.of())).isTrue();
+    }
+
+    private static byte[] pdf(String author, String shown) {
+        String content = "BT /F 12 Tf 10 40 Td (" + shown + ") Tj ET";
+        return """
+                %%PDF-1.4
+                1 0 obj <</Type/Catalog/Pages 2 0 R>> endobj
+                2 0 obj <</Type/Pages/Kids[3 0 R]/Count 1>> endobj
+                3 0 obj <</Type/Page/Parent 2 0 R/MediaBox[0 0 300 90]/Contents 4 0 R
+                /Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>>>>> endobj
+                4 0 obj <</Length %d>> stream
+                %s
+                endstream endobj
+                5 0 obj <</Author(%s)>> endobj
+                trailer <</Root 1 0 R/Info 5 0 R>>
+                """.formatted(content.length(), content, author).getBytes(ISO_8859_1);
+    }
+}
