@@ -12,4 +12,4 @@
 
 **Cost.** More questions: for a name that lies under a cover in a PDF, and for an author such as "Legal Department".
 
-**What remains.** Names in pictures; a name on a PDF's page that only another attachment gave away, since the copy is all that is kept by then; and a source's phrase in a file.
+**What remains.** Names in pictures, and a name on a PDF's page that only another attachment gave away, since the copy is all that is kept by then.

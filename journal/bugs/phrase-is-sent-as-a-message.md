@@ -7,4 +7,6 @@
 
 **Cost.** Of other runs of nine words from the list, one in 512 has a right checksum, so up to 3% of wallets' seeds must go in a file. Letting runs of twelve pass lost: “my phrase: … any news” is one.
 
-**What remains.** Files are not searched.
+A file of up to 256 KiB is refused if its letters spell the source's own phrase, as the note in which they keep it would. The new sentences are model-translated.
+
+**What remains.** Compressed documents, archives and pictures are not searched.

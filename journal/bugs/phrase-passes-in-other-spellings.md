@@ -10,4 +10,4 @@ Typed so to read replies, a right phrase was said to have 13 words.
 
 **Fix.** Marks on letters are dropped and `ı` is `i`, since the list's words have only a to z. The source's own phrase is also looked for with no spaces.
 
-**What remains.** [Files are not searched](phrase-is-sent-as-a-message.md), as the guide says: a text file with the phrase reached the desk. Nor is another phrase than this conversation's found without its spaces.
+**What remains.** A text file with the phrase reached the desk, and [is now refused](phrase-is-sent-as-a-message.md). Another phrase than this conversation's is not found without its spaces.

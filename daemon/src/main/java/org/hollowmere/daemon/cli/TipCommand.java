@@ -196,6 +196,7 @@ final class TipCommand {
             Optional<String> earlier = answer.filter(typed -> !typed.isBlank());
             Phrase phrase = earlier.isPresent() ? Phrases.parse(earlier.get()) : Phrase.generate(new SecureRandom());
             Phrases.checkNotIn(text, Optional.of(phrase));
+            Phrases.checkNotIn(attachments, phrase);
             visit(invitation, phrase, visit -> {
                 visit.allowProvisional(consents(sendUnchecked));
                 if (earlier.isPresent()) visit.resume().warnings().forEach(System.err::println);

@@ -157,6 +157,7 @@ final class ConversationPage {
     /** Never during a {@link #look}, whose count of tips would lack this one. */
     private synchronized void send(String text, List<Attachment> files, Composer.Window window) throws Problem {
         Phrases.checkNotIn(text, phrase);
+        if (phrase.isPresent()) Phrases.checkNotIn(files, phrase.get());
         triedToSend = true;
         lastSent = null;
         readSinceSending = false;

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.hollowmere.attachment.Attachment;
 import org.hollowmere.newsroom.format.Phrase;
 import org.hollowmere.text.Text;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,36 @@ class PhrasesTest {
             assertRefused(ledger + "\n" + WORDS, Optional.of(OWN));
             if (!row.equals("%s")) assertRefused(ledger + "\n" + WORDS, Optional.empty());
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UTF-8, ' '", "UTF-16, ' '", "windows-1251, '\\r\\n1. '"})
+    void aNoteWithTheSourcesOwnPhraseIsNotAttached(String encoding, String between) throws Exception {
+        Attachment note = fileOf(("Фраза: " + WORDS.replace(" ", between.translateEscapes())).getBytes(encoding));
+
+        assertThatThrownBy(() -> Phrases.checkNotIn(List.of(fileOf(new byte[9]), note), OWN))
+                .hasMessageStartingWith(Text.of("problem_phrase_in_file", "note.txt"));
+        assertThatCode(() -> Phrases.checkNotIn(List.of(note), Phrase.generate(new Random(7))))
+                .doesNotThrowAnyException();
+    }
+
+    private static Attachment fileOf(byte[] bytes) {
+        return new Attachment() {
+            @Override
+            public String name() {
+                return "note.txt";
+            }
+
+            @Override
+            public long length() {
+                return bytes.length;
+            }
+
+            @Override
+            public byte[] read(long offset, int length) {
+                return Arrays.copyOfRange(bytes, (int) offset, (int) offset + length);
+            }
+        };
     }
 
     private static void assertRefused(String message, Optional<Phrase> own) {
