@@ -87,6 +87,15 @@ class RemainingNamesTest {
                 .containsExactly("Zoë Li");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"Li, Johanna (Finance)", "Johanna M. Li", "Johanna Li <jl@example.org>", "Johanna Li - Audit"})
+    void andWithoutWhatADirectoryAddsToIt(String author) throws IOException {
+        var text = new ByteArrayInputStream("Printed for Johanna Li".getBytes(ISO_8859_1));
+
+        assertThat(NameSearch.find(List.of(author), "txt", text)).containsExactly(author);
+    }
+
     @Test
     void membersThatKeepTheirNamesAreSearchedWhateverTheirEndings() throws IOException {
         byte[] logs = Samples.zip("server.log", "login by Jo Bloggs");

@@ -44,6 +44,10 @@ public final class NameSearch {
             "((unknown|microsoft|office|windows|corporation|default|user|author"
                     + "|owner|admin|administrator|guest|anonymous|root|localhost|public|shared|home|none|pc|hp|dell|lenovo) ?)+");
 
+    /** What a directory adds to it: a department, an address or an initial. */
+    private static final Pattern BESIDE_A_NAME =
+            Pattern.compile("[(\\[<][^)\\]>]*[)\\]>]| [-–/|] .*|(?<=\\S )\\p{Lu}\\.?(?= |$)");
+
     /** No path, address or number. */
     private static final Pattern PERSON = Pattern.compile("[\\p{L}\\p{M} .,'’-]+");
 
@@ -93,8 +97,13 @@ public final class NameSearch {
     private final Set<String> found = new LinkedHashSet<>();
 
     private NameSearch(List<String> removed, boolean homeFolders) {
-        removed.forEach(this::lookFor);
-        removed.forEach(this::lookForSurnameOf);
+        for (String name : removed) {
+            lookFor(name, words(name));
+            String bare = BESIDE_A_NAME.matcher(name).replaceAll(" ");
+            if (!PERSON.matcher(bare).matches() || words(bare).size() < 2 || !isSomebody(bare)) continue;
+            if (!bare.equals(name)) lookFor(name, words(bare));
+            lookForSurnameOf(bare);
+        }
         this.homeFolders = homeFolders;
         List<String> foreign = removed.stream()
                 .filter(name -> !US_ASCII.newEncoder().canEncode(name))
@@ -155,8 +164,7 @@ public final class NameSearch {
     }
 
     /** "Jo Bloggs" is also found as "Bloggs, Jo" and "jo.bloggs". */
-    private void lookFor(String name) {
-        List<String> words = words(name);
+    private void lookFor(String name, List<String> words) {
         String orders = Stream.of(0, 1, -1)
                 .map(distance -> {
                     var order = new ArrayList<>(words);
@@ -176,7 +184,6 @@ public final class NameSearch {
     /** That of "Jo Bloggs" and of "Bloggs, Jo". */
     private void lookForSurnameOf(String name) {
         List<String> words = words(name);
-        if (words.size() < 2 || !PERSON.matcher(name).matches()) return;
         String key = name.contains(",") ? words.getFirst() : words.getLast();
         if (key.length() < LEAST_SURNAME_LENGTH || !isSomebody(key)) return;
         surnames.add(new Surname(key, Pattern.compile("(?<!\\p{L})(?=\\p{Lu})(?iu:" + key + ")(?!\\p{L})")));
