@@ -8,7 +8,7 @@
 
 **Cause.** The search for removed names ran on the copy, and a PDF's copy is pictures. It also wanted all of a name's words.
 
-**Fix.** The PDF's own words are searched, with those that were recognised in a scan. A surname of four letters or more counts alone, where it has a capital.
+**Fix.** The PDF's own words are searched, with those that were recognised in a scan, and so are its letters in the order in which they are drawn. A surname of four letters or more counts alone, where it has a capital.
 
 **Cost.** More questions: for a name that lies under a cover in a PDF, and for an author such as "Legal Department".
 

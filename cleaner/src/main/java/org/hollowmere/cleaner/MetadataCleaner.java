@@ -46,6 +46,8 @@ public final class MetadataCleaner implements Screener {
         List<String> found = file.cleaned().isEmpty()
                 ? NameSearch.find(List.copyOf(names), file.ending(), sent.stream())
                 : search(new Job(Job.Kind.SEARCH, file.ending(), List.copyOf(names)), searched);
+        // A surname is found as it stands, and not as the name that was removed.
+        found = found.stream().filter(it -> !file.namesOfOthers().contains(it)).toList();
         if (found.isEmpty()) return Optional.empty();
         file.copies().forEach(CleanedCopy::onNameFound);
         return Optional.of(file.withNamesOfOthers(found));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -54,6 +55,30 @@ class RemainingNamesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0 1 -1 0 40 5 Tm", ".7 .7 -.7 .7 40 5 Tm", "9 Tc 10 40 Td"})
+    void alsoIfTheNameIsTurnedOrSpacedOut(String placing) throws IOException {
+        try (Screening screening =
+                Samples.screen(pdfOf("Jo Bloggs", "BT /F 12 Tf " + placing + " (Jo Bloggs) Tj ET"))) {
+            assertThat(screening.verdict()).as(screening.outcome()).isEqualTo(Verdict.NAME_REMAINS);
+        }
+    }
+
+    @Test
+    void aSurnameFromAnotherFileIsAskedAboutOnce() throws IOException {
+        try (var cleaner = new MetadataCleaner();
+                Screening memo = Samples.screen(pdf("Jo Bloggs", "Minutes"));
+                Screening note = Samples.screen(Samples.zip("note.txt", "Ms Bloggs signed it"))) {
+            Screening asked = cleaner.checkAgainst(
+                            List.of(memo, note), note, note.copies().getFirst())
+                    .orElseThrow();
+
+            assertThat(cleaner.checkAgainst(
+                            List.of(memo, asked), asked, note.copies().getFirst()))
+                    .isEmpty();
+        }
+    }
+
     @Test
     void soIsATextBesideItInAnArchive() throws IOException {
         String pdf = new String(pdf("Jo Bloggs", "Minutes"), ISO_8859_1);
@@ -74,7 +99,7 @@ class RemainingNamesTest {
         "Zoë Müller, x-MacRoman"
     })
     void aNameIsFoundInTheCodePageOfItsLanguage(String name, String codePage) throws IOException {
-        byte[] table = ("1;" + name + ";20\r\n").getBytes(codePage);
+        byte[] table = ("1;" + name + ";20\r\n").getBytes(Charset.forName(codePage));
 
         assertThat(NameSearch.find(List.of(name, "Jo Bloggs"), "csv", new ByteArrayInputStream(table)))
                 .containsExactly(name);
@@ -127,7 +152,10 @@ class RemainingNamesTest {
     }
 
     private static byte[] pdf(String author, String shown) {
-        String content = "BT /F 12 Tf 10 40 Td (" + shown + ") Tj ET";
+        return pdfOf(author, "BT /F 12 Tf 10 40 Td (" + shown + ") Tj ET");
+    }
+
+    private static byte[] pdfOf(String author, String content) {
         return """
                 %%PDF-1.4
                 1 0 obj <</Type/Catalog/Pages 2 0 R>> endobj

@@ -12,10 +12,12 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.zip.Deflater;
 import org.apache.pdfbox.cos.COSName;
 import org.apache.pdfbox.pdmodel.PDDocument;
@@ -50,10 +52,13 @@ final class Pdfs {
             if (count > MAX_PAGES) throw new HeldBack(Verdict.TOO_LARGE);
             if (count <= 0) throw new HeldBack(Verdict.NOT_CLEANED);
             PdfInspection.inspect(document, cleaning);
-            Page[] pages = drawAll(file, count);
+            var letters = new ConcurrentLinkedQueue<String>();
+            Page[] pages = drawAll(file, count, letters::add);
             complaints.check();
             byte[] copy = assemble(pages);
             PdfStructure.check(copy, count);
+            letters.forEach(cleaning::searchLater);
+            // That lacks the spaces that a page leaves without drawing any.
             cleaning.searchLater(new PDFTextStripper().getText(document));
             return Copy.of("pdf", copy);
         }
@@ -69,7 +74,7 @@ final class Pdfs {
     }
 
     /** A document is for one thread, so each opens its own. */
-    private static Page[] drawAll(byte[] file, int count) {
+    private static Page[] drawAll(byte[] file, int count, Consumer<String> onLetters) {
         var pages = new Page[count];
         var next = new AtomicInteger();
         Callable<Boolean> work = () -> {
@@ -79,6 +84,7 @@ final class Pdfs {
                     BufferedImage image = renderer.draw(i);
                     pages[i] = encode(image, renderer.hasTones(), StrictRenderer.shownSize(document.getPage(i)));
                 }
+                onLetters.accept(renderer.letters());
                 return true;
             } finally {
                 next.set(count);

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.pdfbox.cos.COSArray;
@@ -69,6 +70,7 @@ final class StrictRenderer extends PDFRenderer {
 
     private AffineTransform toPixels = new AffineTransform();
     private boolean isFirstDrawing;
+    private final StringBuilder letters = new StringBuilder();
     private boolean hasTones;
 
     StrictRenderer(PDDocument document) throws IOException {
@@ -151,6 +153,11 @@ final class StrictRenderer extends PDFRenderer {
                 throw new HeldBack(Verdict.LETTERS_MISSING);
             }
         }
+    }
+
+    /** All that it has drawn, in that order: also in forms' fields, and where text is turned or spaced out. */
+    String letters() {
+        return letters.toString();
     }
 
     private final class Drawer extends PageDrawer {
@@ -244,6 +251,12 @@ final class StrictRenderer extends PDFRenderer {
         protected void showText(byte[] string) throws IOException {
             if (getGraphicsState().getTextState().getFont() == null) throw new HeldBack(Verdict.LETTERS_MISSING);
             super.showText(string);
+        }
+
+        @Override
+        protected void showGlyph(Matrix place, PDFont font, int code, Vector advance) throws IOException {
+            letters.append(Objects.requireNonNullElse(font.toUnicode(code), " "));
+            super.showGlyph(place, font, code, advance);
         }
 
         @Override

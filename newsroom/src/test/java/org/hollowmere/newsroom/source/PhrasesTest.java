@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -81,8 +82,9 @@ class PhrasesTest {
 
     @ParameterizedTest
     @CsvSource({"UTF-8, ' '", "UTF-16, ' '", "windows-1251, '\\r\\n1. '"})
-    void aNoteWithTheSourcesOwnPhraseIsNotAttached(String encoding, String between) throws Exception {
-        Attachment note = fileOf(("Фраза: " + WORDS.replace(" ", between.translateEscapes())).getBytes(encoding));
+    void aNoteWithTheSourcesOwnPhraseIsNotAttached(String encoding, String between) {
+        Attachment note = fileOf(
+                ("Фраза: " + WORDS.replace(" ", between.translateEscapes())).getBytes(Charset.forName(encoding)));
 
         assertThatThrownBy(() -> Phrases.checkNotIn(List.of(fileOf(new byte[9]), note), OWN))
                 .hasMessageStartingWith(Text.of("problem_phrase_in_file", "note.txt"));
