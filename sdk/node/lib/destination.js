@@ -5,7 +5,7 @@ import { Answers } from "./answers.js";
 import { Connection } from "./connection.js";
 import { Failed, HollowmereError, warn } from "./errors.js";
 import { CREDIT, Inbox } from "./inbox.js";
-import { questionLabel, questionOf } from "./labels.js";
+import { labelOf, questionLabel, questionOf } from "./labels.js";
 import { Letter } from "./letter.js";
 import { Outbox, peerOf } from "./outbox.js";
 import { Responder } from "./responder.js";
@@ -61,7 +61,7 @@ export class Destination {
   #responder;
   /** @type {Map<string, {resolve: (answer: Arrival) => void, reject: (error: Error) => void}>} */
   #questions = new Map();
-  /** @type {Map<string, string>} The label of the latest request of each question. */
+  /** @type {Map<string, string>} The label of the latest request of each keyed question. */
   #repeats = new Map();
   /** @type {Connection | undefined} The latest, which may not have reached the router yet. */
   #dialled;
@@ -109,7 +109,8 @@ export class Destination {
     }
     const question = letterTo(to, data, key);
     const label = questionLabel(peerOf(question), key);
-    this.#repeats.set(questionOf(label), label);
+    const keyed = question.isDone ? undefined : questionOf(label);
+    if (keyed) this.#repeats.set(keyed, label);
     let timer;
     try {
       /** @type {Arrival} */
@@ -120,6 +121,7 @@ export class Destination {
         this.#inbox.setStarved(label, true);
         const giveUp = () => this.#fail(label, "timeout", "No answer came in time. The question may have arrived.");
         if (timeout <= LONGEST_TIMER_MILLIS) timer = setTimeout(giveUp, timeout);
+        if (keyed) for (const streamId of this.#inbox.streamsAnswering(keyed)) this.#answerFrom(streamId, label);
       });
       session.ackSoon(message.streamId, message.seq);
       session.writeAcks();
@@ -132,7 +134,7 @@ export class Destination {
       throw error;
     } finally {
       clearTimeout(timer);
-      if (this.#repeats.get(questionOf(label)) === label) this.#repeats.delete(questionOf(label));
+      if (keyed && this.#repeats.get(keyed) === label) this.#repeats.delete(keyed);
       this.#inbox.setStarved(label, false);
     }
   }
@@ -185,6 +187,10 @@ export class Destination {
       throw error;
     }
     this.address = reply.address;
+    // Or a router that has lost its disk would make new keys.
+    if (this.#opening.name !== undefined) this.#opening.address = this.address;
+    // Or it would publish a mailbox that is reached only by its drop.
+    if (reply.publish === false) this.#opening.publish = false;
     this.drop = reply.drop;
     this.unbrokenSince = reply.unbroken_since;
     this.#outbox.onConnected(connection, reply.send_window ?? SEND_WINDOW);
@@ -202,6 +208,7 @@ export class Destination {
   }
 
   async #reopen() {
+    let hasWarned = false;
     while (!this.#inbox.isClosed) {
       await sleep(RETRY_MILLIS);
       if (this.#inbox.isClosed) return;
@@ -209,7 +216,13 @@ export class Destination {
         return await this.#connect(this.#newSession());
       } catch (error) {
         if (!(error instanceof HollowmereError)) throw error;
-        if (!PASSING_ERRORS.includes(error.code)) this.#end(error);
+        if (error.code === "wrong_keys") {
+          // A program that ended here might be started again, with new keys.
+          if (!hasWarned) warn(`The address stays offline until its keys are back: ${error.hint}`);
+          hasWarned = true;
+        } else if (!PASSING_ERRORS.includes(error.code)) {
+          this.#end(error);
+        }
       }
     }
   }
@@ -235,15 +248,18 @@ export class Destination {
 
   /** @param {Arrival} arrival */
   #onMessage(arrival) {
-    const { message, session } = arrival;
-    const named = message.answers ?? message.stream;
-    const label = this.#questions.has(named) ? named : (this.#repeats.get(questionOf(named)) ?? named);
-    if (this.#questions.has(label) && session.admits(message) && this.#inbox.lend(message.streamId)) {
-      this.#takeQuestion(label)?.resolve(arrival);
-    } else {
-      this.#inbox.add(arrival);
-    }
+    const named = labelOf(arrival.message);
+    const keyed = questionOf(named);
+    const label = keyed && !this.#questions.has(named) ? (this.#repeats.get(keyed) ?? named) : named;
+    this.#inbox.add(arrival, this.#questions.has(label));
+    this.#answerFrom(arrival.message.streamId, label);
     this.#inbox.giveCredit();
+  }
+
+  /** @param {string} streamId @param {string} label of a request, which may have ended */
+  #answerFrom(streamId, label) {
+    const first = this.#questions.has(label) && this.#inbox.lendFirst(streamId);
+    if (first) this.#takeQuestion(label)?.resolve(first);
   }
 
   /**

@@ -1,3 +1,5 @@
+import { Heap } from "./heap.js";
+import { labelOf, questionOf } from "./labels.js";
 import { BYTES_PER_MESSAGE } from "./letter.js";
 import { Message } from "./message.js";
 import { Queue } from "./queue.js";
@@ -5,11 +7,12 @@ import { Tally } from "./tally.js";
 
 /** @import { Line } from "./connection.js" */
 /** @import { HollowmereError } from "./errors.js" */
+/** @import { Turn } from "./heap.js" */
 /** @import { Session } from "./session.js" */
 
 /**
- * A message, with what only the library needs of it. `sentAt` is by `performance.now`.
- * @typedef {{message: Message, session: Session, size: number, sentAt: number}} Arrival
+ * A message, with what only the library needs of it. `number` counts arrivals, and `sentAt` is by `performance.now`.
+ * @typedef {{message: Message, session: Session, number: number, size: number, sentAt: number}} Arrival
  */
 
 export const CREDIT = 4 << 20;
@@ -21,14 +24,18 @@ const RESERVE_BYTES = 16 << 20;
 /**
  * The messages that the program has not taken. It passes none whose time is up, or whose connection has ended.
  *
- * An ack covers all earlier messages of its stream. So while the library has one in hand, for a handler or for a
- * request, its stream is *lent*, and nobody else is given the later ones.
+ * An ack covers all earlier messages of its stream. So every message passes through its stream's queue, which only
+ * `#takeFirst` empties. While the library has one in hand, for a handler or for a request, its stream is *lent*, and
+ * nobody else is given the later ones.
  */
 export class Inbox {
   isClosed = false;
   /** @type {HollowmereError | undefined} */ #error;
-  /** @type {Queue<Arrival>} */ #unread = new Queue();
-  /** @type {Map<string, Queue<Arrival>>} */ #lent = new Map();
+  /** @type {Map<string, Queue<Arrival>>} None is empty. */ #streams = new Map();
+  /** @type {Set<string>} */ #lent = new Set();
+  /** The others, by their first message. It has stale entries. */ #firsts = new Heap();
+  /** @type {Map<string, Set<string>>} Those that answer each keyed question, the oldest first. */ #answering = new Map();
+  #arrivals = 0;
   #bytes = new Tally();
   #credit = CREDIT;
   /** @type {Set<unknown>} */ #starved = new Set();
@@ -45,10 +52,12 @@ export class Inbox {
    */
   begin(session) {
     this.session = session;
-    this.#unread.takeAll();
-    for (const arrivals of this.#lent.values()) arrivals.takeAll();
+    this.#streams.clear();
+    this.#firsts.takeAll();
+    this.#answering.clear();
     this.#bytes = new Tally();
     this.#credit = CREDIT;
+    this.wake();
   }
 
   /** @param {HollowmereError | undefined} error */
@@ -78,58 +87,78 @@ export class Inbox {
     const message = new Message(event, this.session);
     const size = message.data.length + BYTES_PER_MESSAGE;
     this.#credit -= size;
-    return { message, session: this.session, size, sentAt: performance.now() - (event.age ?? 0) };
+    const sentAt = performance.now() - (event.age ?? 0);
+    return { message, session: this.session, number: ++this.#arrivals, size, sentAt };
   }
 
-  /** @param {Arrival} arrival */
-  add(arrival) {
+  /** @param {Arrival} arrival @param {boolean} isAwaited */
+  add(arrival, isAwaited) {
     const { sender, streamId, seq } = arrival.message;
     const left = MAX_UNREAD_BYTES - this.#bytes.total;
-    if (!this.session.isMailbox && left < 0 && this.#bytes.of(sender) >= (left + RESERVE_BYTES) / 16) {
-      return this.session.drop(streamId, seq);
-    }
+    const hasRoom = left >= 0 || this.#bytes.of(sender) < (left + RESERVE_BYTES) / 16;
+    if (!hasRoom && !isAwaited && !this.session.isMailbox) return this.session.drop(streamId, seq);
     this.#bytes.add(sender, arrival.size);
-    this.#unread.add(arrival);
-    this.wake();
+    const queue = this.#streams.get(streamId) ?? new Queue();
+    queue.add(arrival);
+    if (queue.length > 1) return;
+    this.#streams.set(streamId, queue);
+    const question = questionOf(labelOf(arrival.message));
+    if (question) this.#answering.set(question, (this.#answering.get(question) ?? new Set()).add(streamId));
+    this.#offer(streamId);
   }
 
+  /** For the program, which acknowledges it itself. */
   take() {
-    for (let arrival; (arrival = this.#nextNotLent()); ) if (this.#release(arrival)) return arrival.message;
+    for (let streamId; (streamId = this.#nextStream()) !== undefined; ) {
+      const arrival = this.#takeFirst(streamId);
+      this.#offer(streamId);
+      if (!arrival) continue;
+      this.session.hold(arrival.message);
+      return arrival.message;
+    }
     return undefined;
-  }
-
-  /** @param {string} streamId */
-  lend(streamId) {
-    if (this.#lent.has(streamId)) return false;
-    this.#lent.set(streamId, new Queue());
-    return true;
   }
 
   /** Lends the stream of the next message, which is also the first that `takeLent` gives. */
   lendNext() {
-    const arrival = this.#nextNotLent();
-    if (!arrival) return undefined;
-    this.lend(arrival.message.streamId);
-    this.#lent.get(arrival.message.streamId)?.add(arrival);
-    return arrival.message;
+    const streamId = this.#nextStream();
+    if (streamId === undefined) return undefined;
+    this.#lent.add(streamId);
+    return this.#streams.get(streamId)?.peek()?.message;
   }
 
-  /** @param {string} streamId */
-  hasLent(streamId) {
-    return Boolean(this.#lent.get(streamId)?.length);
+  /**
+   * Takes the stream's first message, and lends the stream, unless it is lent already.
+   * @param {string} streamId
+   */
+  lendFirst(streamId) {
+    const arrival = this.#lent.has(streamId) ? undefined : this.#takeFirst(streamId);
+    if (arrival) this.#lent.add(streamId);
+    return arrival;
+  }
+
+  /** @param {string} question */
+  streamsAnswering(question) {
+    return [...(this.#answering.get(question) ?? [])];
+  }
+
+  /**
+   * The place of the stream's first unread message in the order of arrival. Infinite if it has none.
+   * @param {string} streamId
+   */
+  firstNumber(streamId) {
+    return this.#streams.get(streamId)?.peek()?.number ?? Infinity;
   }
 
   /** @param {string} streamId */
   takeLent(streamId) {
-    for (let arrival; (arrival = this.#lent.get(streamId)?.take()); ) if (this.#release(arrival)) return arrival;
-    return undefined;
+    return this.#takeFirst(streamId);
   }
 
   /** @param {string} streamId */
   giveBack(streamId) {
-    this.#unread.putBack(this.#lent.get(streamId)?.takeAll() ?? []);
     this.#lent.delete(streamId);
-    this.wake();
+    this.#offer(streamId);
   }
 
   /**
@@ -150,19 +179,44 @@ export class Inbox {
     this.session.connection.write({ op: "credit", bytes: more });
   }
 
-  #nextNotLent() {
-    for (let arrival; (arrival = this.#unread.take()); ) {
-      const lent = this.#lent.get(arrival.message.streamId);
-      if (!lent) return arrival;
-      lent.add(arrival);
+  /** @param {string} streamId */
+  #offer(streamId) {
+    if (this.#lent.has(streamId) || !this.#streams.has(streamId)) return;
+    this.#firsts.add({ number: this.firstNumber(streamId), streamId });
+    if (this.#firsts.length > 2 * this.#streams.size) {
+      for (const turn of this.#firsts.takeAll()) if (this.#isCurrent(turn)) this.#firsts.add(turn);
+    }
+    this.wake();
+  }
+
+  /** @param {Turn} turn */
+  #isCurrent({ number, streamId }) {
+    return !this.#lent.has(streamId) && this.firstNumber(streamId) === number;
+  }
+
+  #nextStream() {
+    for (let turn; (turn = this.#firsts.take()); ) if (this.#isCurrent(turn)) return turn.streamId;
+    return undefined;
+  }
+
+  /** @param {string} streamId */
+  #takeFirst(streamId) {
+    const queue = this.#streams.get(streamId);
+    for (let arrival; (arrival = queue?.take()); ) {
+      if (queue?.length === 0) this.#forgetStreamOf(arrival.message);
+      this.#bytes.add(arrival.message.sender, -arrival.size);
+      this.giveCredit();
+      if (this.session.admits(arrival.message)) return arrival;
     }
     return undefined;
   }
 
-  /** @param {Arrival} arrival */
-  #release({ message, size }) {
-    this.#bytes.add(message.sender, -size);
-    this.giveCredit();
-    return this.session.admits(message);
+  /** @param {Message} last */
+  #forgetStreamOf(last) {
+    this.#streams.delete(last.streamId);
+    const question = questionOf(labelOf(last));
+    if (!question) return;
+    const streams = this.#answering.get(question);
+    if (streams?.delete(last.streamId) && streams.size === 0) this.#answering.delete(question);
   }
 }

@@ -11,6 +11,11 @@ export function newLabel(isResponse = false) {
   return (isResponse ? RESPONSE : "") + randomUUID();
 }
 
+/** @param {string} label */
+export function isOurs(label) {
+  return !label.startsWith(ROUTERS);
+}
+
 /**
  * Whether a message belongs to a conversation that we began.
  * @param {{answers?: unknown}} message
@@ -27,10 +32,18 @@ export function questionLabel(peer, key) {
 }
 
 /**
+ * That of our own stream, if the message is an answer.
+ * @param {{answers?: string, stream: string}} message
+ */
+export function labelOf({ answers, stream }) {
+  return answers ?? stream;
+}
+
+/**
  * The same for each repeat of a keyed question, since a mailbox shows and answers only the first.
  * @param {unknown} label
  */
 export function questionOf(label) {
   const text = String(label);
-  return text.startsWith(KEYED) ? text.split(".")[0] : text;
+  return text.startsWith(KEYED) ? text.split(".")[0] : undefined;
 }

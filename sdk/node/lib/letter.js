@@ -11,12 +11,8 @@ import { Failed } from "./errors.js";
 export const MAX_DATA = 1 << 20;
 export const BYTES_PER_MESSAGE = 256;
 
-let letters = 0;
-
 /** An outgoing message. If it fails before it is written, it is never sent. */
 export class Letter {
-  number = letters++;
-  madeAt = Date.now();
   isDone = false;
   /** @type {(receipt: Receipt) => void} */ #resolve = () => {};
   /** @type {(error: Error) => void} */ #reject = () => {};

@@ -1,7 +1,6 @@
 import { DISCONNECTED } from "./connection.js";
 import { Failed } from "./errors.js";
-import { newLabel } from "./labels.js";
-import { Resends } from "./resends.js";
+import { isOurs, newLabel } from "./labels.js";
 import { Lane, SendQueue } from "./send-queue.js";
 
 /** @import { Connection, Line } from "./connection.js" */
@@ -14,12 +13,15 @@ const MAX_LINGERING = 1024;
 const MISTAKES = ["bad_request", "bad_address", "too_large"];
 const CUT_OFF = { event: "failed", outcome: "unknown", reason: "disconnected" };
 
-/** Takes each letter to its one outcome, in the order of its lane. While the router is away, new ones wait. */
+/**
+ * Takes each letter to its one outcome, in the order of its lane. While the router is away, new ones wait.
+ *
+ * It never sends again what may have arrived: only the program can judge whether a mailbox still knows the key.
+ */
 export class Outbox {
   /** @type {Connection | undefined} */ #connection;
   #closed = false;
   #queue = new SendQueue((lane) => this.#writeNext(lane));
-  #resends = new Resends();
   /** @type {Map<string, Lane>} */ #lanes = new Map();
   /** @type {Map<string, Lane>} Those whose stream has not ended. */ #byLabel = new Map();
   /** @type {Set<Lane>} */ #lingeringQuestions = new Set();
@@ -42,12 +44,16 @@ export class Outbox {
   }
 
   /**
-   * Once a stored stream has ended, or with `anew`, its answers take another.
+   * Once a stored stream has ended, or with `anew`, its answers take another. So does a live one of our own.
    * @param {string} stream @param {string} peer @param {Letter} letter
    * @param {{isStored: boolean, isResponse: boolean, anew: boolean}} how
    */
   reply(stream, peer, letter, { isStored, isResponse, anew }) {
     let lane = this.#lanes.get(`reply ${stream}`) ?? this.#byLabel.get(stream);
+    if (!isStored && isOurs(stream) && (!lane || lane.isClosing)) {
+      letter.fields.to = peer;
+      return this.send(letter);
+    }
     if (!lane) {
       lane = this.#newLane(`reply ${stream}`, peer, anew ? newLabel(isResponse) : stream);
       if (isStored) lane.answers = stream;
@@ -85,7 +91,7 @@ export class Outbox {
     this.#connection = undefined;
     this.#closed = forGood;
     this.#queue.setWindow(0);
-    for (const { lane, letter } of this.#accepted.values()) this.#settle(lane, letter, CUT_OFF);
+    for (const { letter } of this.#accepted.values()) letter.settle(CUT_OFF);
     this.#accepted.clear();
     this.#giveUp(); // They must not pass an earlier message whose fate is unknown.
   }
@@ -96,10 +102,14 @@ export class Outbox {
     const accepted = this.#accepted.get(name);
     if (!accepted) return;
     this.#accepted.delete(name);
-    this.#settle(accepted.lane, accepted.letter, event);
-    accepted.lane.unsettled--;
-    if (event.event === "failed") this.#endStream(accepted.lane, event.reason);
-    this.#proceed(accepted.lane);
+    const { lane, letter } = accepted;
+    if (lane.answers && event.event === "delivered" && ("until" in event || lane.label !== lane.answers)) {
+      this.#linger(lane); // We opened its stream. One that the asker opened is the asker's to close.
+    }
+    letter.settle(event);
+    lane.unsettled--;
+    if (event.event === "failed") this.#endStream(lane, event.reason);
+    this.#proceed(lane);
   }
 
   /** @param {Line} event */
@@ -115,24 +125,7 @@ export class Outbox {
     const lane = new Lane(name, peer, label);
     this.#lanes.set(name, lane);
     this.#byLabel.set(label, lane);
-    this.#leadWithResends(lane);
     return lane;
-  }
-
-  /** @param {Lane} lane */
-  #leadWithResends(lane) {
-    if (!lane.isForSends) return;
-    for (const letter of [...this.#resends.copiesFor(lane.peer), ...lane.waiting.takeAll()]) lane.waiting.add(letter);
-  }
-
-  /** @param {Lane} lane @param {Letter} letter @param {Line} outcome */
-  #settle(lane, letter, outcome) {
-    if (lane.isForSends && outcome.event === "delivered") this.#resends.onReceipt(lane.peer, letter, outcome.as);
-    else if (lane.isForSends && outcome.outcome === "unknown") this.#resends.onUnknown(lane.peer, letter);
-    else if (lane.answers && outcome.event === "delivered" && ("until" in outcome || lane.label !== lane.answers)) {
-      this.#linger(lane); // We opened its stream. One that the asker opened is the asker's to close.
-    }
-    letter.settle(outcome);
   }
 
   /** @param {Lane} lane @param {Letter} letter */
@@ -171,7 +164,6 @@ export class Outbox {
       this.#lingeringLike(lane).delete(lane);
       lane.hasEnded = lane.isOpen = false;
       this.#byLabel.set(lane.label, lane);
-      this.#leadWithResends(lane);
     }
     this.#queue.offer(lane);
   }
@@ -206,7 +198,7 @@ export class Outbox {
     this.#queue.onAnswered(lane, letter);
     if (reply.ok) {
       lane.isOpen = true;
-      if (letter.fields.key === undefined) letter.base64 = ""; // Or it may have to go again.
+      letter.base64 = "";
       this.#accepted.set(`${reply.seq} ${lane.label}`, { lane, letter });
       return;
     }
@@ -216,7 +208,7 @@ export class Outbox {
       lane.hasEnded = true;
       this.#byLabel.delete(lane.label);
     } else if (reply === DISCONNECTED) {
-      this.#settle(lane, letter, CUT_OFF);
+      letter.settle(CUT_OFF);
     } else {
       letter.fail(new Failed(reply.error, "not_delivered", reply.hint));
     }

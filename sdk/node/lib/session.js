@@ -11,10 +11,21 @@ const STREAM_ENDS_MILLIS = 120_000;
 const ACK_AGAIN_MILLIS = 5_000;
 const PASSING_ACK_ERRORS = ["no_capacity", "mailbox_unavailable", "storage"];
 
-/** Acknowledges and answers the messages of one connection. No ack of its passes a message that was dropped. */
+/**
+ * The messages of one stream that the program has taken, and has not acknowledged. `finished` is the last behind them
+ * that the library would acknowledge.
+ * @typedef {{first: number, last: number, until: number, finished: number}} Held
+ */
+
+/**
+ * Acknowledges and answers the messages of one connection.
+ *
+ * No ack passes a message that was dropped, and none of the library's own passes one that the program holds.
+ */
 export class Session {
   #outbox;
   /** @type {Map<string, {from: number, until: number}>} */ #dropped = new Map();
+  /** @type {Map<string, Held>} */ #held = new Map();
   /** @type {Map<string, number>} */ #unacked = new Map();
   /** @type {Map<string, number>} */ #refusedAcks = new Map();
 
@@ -45,11 +56,26 @@ export class Session {
     this.#dropped.set(streamId, { from: seq, until: this.isMailbox ? Infinity : now + STREAM_ENDS_MILLIS });
   }
 
+  /** @param {Message} message */
+  hold({ streamId, seq }) {
+    const now = performance.now();
+    for (const [stream, { first, until }] of this.#held) {
+      if (until >= now) break;
+      this.#held.delete(stream);
+      this.drop(stream, first);
+    }
+    const { first, finished } = this.#held.get(streamId) ?? { first: seq, finished: -1 };
+    this.#held.delete(streamId);
+    this.#held.set(streamId, { first, last: seq, until: this.isMailbox ? Infinity : now + STREAM_ENDS_MILLIS, finished });
+  }
+
   /** @param {Message} message @returns {Promise<unknown>} */
   ack({ streamId, seq }) {
-    return this.#isDropped(streamId, seq)
-      ? Promise.reject(new HollowmereError("timeout", "A message of that stream came too late."))
-      : this.connection.call({ op: "ack", stream: streamId, seq });
+    if (this.#isDropped(streamId, seq)) {
+      return Promise.reject(new HollowmereError("timeout", "A message of that stream came too late."));
+    }
+    this.#release(streamId, seq);
+    return this.connection.call({ op: "ack", stream: streamId, seq });
   }
 
   /**
@@ -57,6 +83,12 @@ export class Session {
    * @param {string} streamId @param {number} seq
    */
   ackSoon(streamId, seq) {
+    if (this.#isDropped(streamId, seq)) return;
+    const held = this.#held.get(streamId);
+    if (held && seq >= held.first) {
+      held.finished = Math.max(held.finished, seq);
+      return;
+    }
     if (this.#unacked.size === 0) process.nextTick(() => this.writeAcks());
     this.#unacked.set(streamId, Math.max(seq, this.#unacked.get(streamId) ?? seq));
   }
@@ -80,6 +112,17 @@ export class Session {
       this.#outbox.reply(stream, peer, letter, { isStored: this.isMailbox, ...how });
     }
     return letter.receipt;
+  }
+
+  /** @param {string} streamId @param {number} seq which the program has acknowledged */
+  #release(streamId, seq) {
+    const held = this.#held.get(streamId);
+    if (held && seq < held.last) {
+      held.first = Math.max(held.first, seq + 1);
+    } else if (held) {
+      this.#held.delete(streamId);
+      if (held.finished > seq) this.ackSoon(streamId, held.finished);
+    }
   }
 
   /** @param {string} streamId @param {number} seq @param {Line} reply */

@@ -1,16 +1,18 @@
 /** @import { Line } from "./connection.js" */
 /** @import { HollowmereError } from "./errors.js" */
+/** @import { Turn } from "./heap.js" */
 /** @import { Session } from "./session.js" */
 /**
- * A message, with what only the library needs of it. `sentAt` is by `performance.now`.
- * @typedef {{message: Message, session: Session, size: number, sentAt: number}} Arrival
+ * A message, with what only the library needs of it. `number` counts arrivals, and `sentAt` is by `performance.now`.
+ * @typedef {{message: Message, session: Session, number: number, size: number, sentAt: number}} Arrival
  */
 export const CREDIT: number;
 /**
  * The messages that the program has not taken. It passes none whose time is up, or whose connection has ended.
  *
- * An ack covers all earlier messages of its stream. So while the library has one in hand, for a handler or for a
- * request, its stream is *lent*, and nobody else is given the later ones.
+ * An ack covers all earlier messages of its stream. So every message passes through its stream's queue, which only
+ * `#takeFirst` empties. While the library has one in hand, for a handler or for a request, its stream is *lent*, and
+ * nobody else is given the later ones.
  */
 export class Inbox {
     /** @param {Session} session the first */
@@ -31,15 +33,24 @@ export class Inbox {
     wake(): void;
     /** @param {Line} event @returns {Arrival} */
     receive(event: Line): Arrival;
-    /** @param {Arrival} arrival */
-    add(arrival: Arrival): void;
+    /** @param {Arrival} arrival @param {boolean} isAwaited */
+    add(arrival: Arrival, isAwaited: boolean): void;
+    /** For the program, which acknowledges it itself. */
     take(): Message | undefined;
-    /** @param {string} streamId */
-    lend(streamId: string): boolean;
     /** Lends the stream of the next message, which is also the first that `takeLent` gives. */
     lendNext(): Message | undefined;
-    /** @param {string} streamId */
-    hasLent(streamId: string): boolean;
+    /**
+     * Takes the stream's first message, and lends the stream, unless it is lent already.
+     * @param {string} streamId
+     */
+    lendFirst(streamId: string): Arrival | undefined;
+    /** @param {string} question */
+    streamsAnswering(question: string): string[];
+    /**
+     * The place of the stream's first unread message in the order of arrival. Infinite if it has none.
+     * @param {string} streamId
+     */
+    firstNumber(streamId: string): number;
     /** @param {string} streamId */
     takeLent(streamId: string): Arrival | undefined;
     /** @param {string} streamId */
@@ -53,11 +64,12 @@ export class Inbox {
     #private;
 }
 /**
- * A message, with what only the library needs of it. `sentAt` is by `performance.now`.
+ * A message, with what only the library needs of it. `number` counts arrivals, and `sentAt` is by `performance.now`.
  */
 export type Arrival = {
     message: Message;
     session: Session;
+    number: number;
     size: number;
     sentAt: number;
 };

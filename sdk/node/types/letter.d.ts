@@ -13,8 +13,6 @@ export const BYTES_PER_MESSAGE: 256;
 export class Letter {
     /** @param {Uint8Array | string} data @param {Line} fields */
     constructor(data: Uint8Array | string, fields: Line);
-    number: number;
-    madeAt: number;
     isDone: boolean;
     fields: Line;
     size: number;

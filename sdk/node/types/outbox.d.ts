@@ -3,7 +3,11 @@
  * @param {Letter} letter
  */
 export function peerOf(letter: Letter): any;
-/** Takes each letter to its one outcome, in the order of its lane. While the router is away, new ones wait. */
+/**
+ * Takes each letter to its one outcome, in the order of its lane. While the router is away, new ones wait.
+ *
+ * It never sends again what may have arrived: only the program can judge whether a mailbox still knows the key.
+ */
 export class Outbox {
     /** @param {Letter} letter */
     send(letter: Letter): void;
@@ -13,7 +17,7 @@ export class Outbox {
      */
     ask(label: string, letter: Letter): void;
     /**
-     * Once a stored stream has ended, or with `anew`, its answers take another.
+     * Once a stored stream has ended, or with `anew`, its answers take another. So does a live one of our own.
      * @param {string} stream @param {string} peer @param {Letter} letter
      * @param {{isStored: boolean, isResponse: boolean, anew: boolean}} how
      */

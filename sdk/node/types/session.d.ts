@@ -1,4 +1,13 @@
-/** Acknowledges and answers the messages of one connection. No ack of its passes a message that was dropped. */
+/**
+ * The messages of one stream that the program has taken, and has not acknowledged. `finished` is the last behind them
+ * that the library would acknowledge.
+ * @typedef {{first: number, last: number, until: number, finished: number}} Held
+ */
+/**
+ * Acknowledges and answers the messages of one connection.
+ *
+ * No ack passes a message that was dropped, and none of the library's own passes one that the program holds.
+ */
 export class Session {
     /** @param {Connection} connection @param {Outbox} outbox @param {boolean} isMailbox */
     constructor(connection: Connection, outbox: Outbox, isMailbox: boolean);
@@ -11,6 +20,8 @@ export class Session {
      * @param {string} streamId @param {number} seq
      */
     drop(streamId: string, seq: number): void;
+    /** @param {Message} message */
+    hold({ streamId, seq }: Message): void;
     /** @param {Message} message @returns {Promise<unknown>} */
     ack({ streamId, seq }: Message): Promise<unknown>;
     /**
@@ -29,6 +40,16 @@ export class Session {
     }): Promise<import("./letter.js").Receipt>;
     #private;
 }
+/**
+ * The messages of one stream that the program has taken, and has not acknowledged. `finished` is the last behind them
+ * that the library would acknowledge.
+ */
+export type Held = {
+    first: number;
+    last: number;
+    until: number;
+    finished: number;
+};
 import type { Connection } from "./connection.js";
 import type { Message } from "./message.js";
 import type { Outbox } from "./outbox.js";

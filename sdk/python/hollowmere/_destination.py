@@ -64,7 +64,7 @@ class Destination:
         self._answers = Answers(self._inbox.news.set)
         self._responder = Responder(self._inbox, self._answers)
         self._questions: dict[str, asyncio.Future[Message]] = {}
-        self._repeats: dict[str, asyncio.Future[Message]] = {}  # The latest request of each question.
+        self._repeats: dict[str, asyncio.Future[Message]] = {}  # The latest request of each keyed question.
 
     def send(self, to: str, data: bytes | str, *, key: str | None = None) -> asyncio.Future[Receipt]:
         """Sends up to 1 MiB to an address or a drop. The result is its receipt, or raises `Failed`.
@@ -87,7 +87,11 @@ class Destination:
         answer: asyncio.Future[Message] = loop.create_future()
         late = HollowmereError("timeout", "No answer came in time. The question may have arrived.")
         timer = None if timeout is None else loop.call_later(timeout, fail, answer, late)
-        self._questions[label] = self._repeats[question_of(label)] = answer
+        self._questions[label] = answer
+        if (keyed := question_of(label)) and not question.receipt.done():
+            self._repeats[keyed] = answer
+            for stream_id in self._inbox.streams_answering(keyed):
+                self._answer_from(stream_id, answer)
         self._outbox.ask(label, question)
         question.receipt.add_done_callback(lambda it: fail(answer, None if it.cancelled() else it.exception()))
         self._inbox.set_starved(answer, True)
@@ -101,8 +105,8 @@ class Destination:
             raise
         finally:
             del self._questions[label]
-            if self._repeats.get(question_of(label)) is answer:
-                del self._repeats[question_of(label)]
+            if keyed and self._repeats.get(keyed) is answer:
+                del self._repeats[keyed]
             self._inbox.set_starved(answer, False)
             if timer:
                 timer.cancel()
@@ -156,6 +160,10 @@ class Destination:
             connection.close()
             raise
         self.address = reply["address"]
+        if "name" in self._opening:  # Or a router that has lost its disk would make new keys.
+            self._opening["address"] = self.address
+        if reply.get("publish") is False:  # Or it would publish a mailbox that is reached only by its drop.
+            self._opening["publish"] = False
         self.drop = reply.get("drop")
         self.unbroken_since = reply["unbroken_since"] / 1000 if "unbroken_since" in reply else None
         self._outbox.on_connected(connection, reply.get("send_window", SEND_WINDOW))
@@ -171,12 +179,17 @@ class Destination:
             await self._reopen()
 
     async def _reopen(self) -> None:
+        has_warned = False
         while not self._inbox.is_closed:
             await asyncio.sleep(RETRY_SECONDS)
             try:
                 return await self._open()
             except HollowmereError as error:
-                if error.code not in PASSING_ERRORS:
+                if error.code == "wrong_keys":  # A program that ended here might be started again, with new keys.
+                    if not has_warned:
+                        LOG.error("The address stays offline until its keys are back: %s", error.hint)
+                    has_warned = True
+                elif error.code not in PASSING_ERRORS:
                     self._end(error)
 
     def _on_event(self, event: Line) -> None:
@@ -196,13 +209,17 @@ class Destination:
                 self._end(HollowmereError(event["error"], event["hint"]))
 
     def _on_message(self, message: Message) -> None:
-        label = message.answers or message.stream
-        answer = (self._questions.get(label) or self._repeats.get(question_of(label))) if self._questions else None
-        if answer and not answer.done() and message._session.admits(message) and self._inbox.lend(message.stream_id):
-            answer.set_result(message)
-        else:
-            self._inbox.add(message)
+        answer = self._questions.get(message._label)
+        if (not answer or answer.done()) and (keyed := question_of(message._label)):
+            answer = self._repeats.get(keyed)
+        self._inbox.add(message, is_awaited=answer is not None and not answer.done())
+        if answer:
+            self._answer_from(message.stream_id, answer)
         self._inbox.give_credit()
+
+    def _answer_from(self, stream_id: str, answer: asyncio.Future[Message]) -> None:
+        if not answer.done() and (first := self._inbox.lend_first(stream_id)):
+            answer.set_result(first)
 
     def _end(self, error: HollowmereError | None) -> None:
         self._inbox.close(error)

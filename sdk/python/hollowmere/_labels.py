@@ -13,6 +13,10 @@ def new_label(is_response: bool = False) -> str:
     return RESPONSE * is_response + secrets.token_hex(12)
 
 
+def is_ours(label: str) -> bool:
+    return not label.startswith(ROUTERS)
+
+
 def began_here(answers: object) -> bool:
     """Whether a message with that `answers` belongs to a conversation that we began."""
     return answers is not None and not str(answers).startswith((ROUTERS, RESPONSE))
@@ -25,7 +29,7 @@ def question_label(peer: str, key: str | None) -> str:
     return f"{KEYED}{digest[:24]}.{secrets.token_hex(8)}"
 
 
-def question_of(label: object) -> str:
+def question_of(label: object) -> str | None:
     """The same for each repeat of a keyed question, since a mailbox shows and answers only the first."""
     text = str(label)
-    return text.partition(".")[0] if text.startswith(KEYED) else text
+    return text.partition(".")[0] if text.startswith(KEYED) else None

@@ -1,6 +1,4 @@
 import asyncio
-import itertools
-import time
 from dataclasses import dataclass
 from typing import Literal
 
@@ -9,7 +7,6 @@ from hollowmere._errors import Failed
 
 MAX_DATA = 1 << 20
 BYTES_PER_MESSAGE = 256
-NUMBERS = itertools.count()
 
 
 @dataclass(frozen=True, slots=True)
@@ -23,11 +20,9 @@ class Receipt:
 class Letter:
     """An outgoing message. If its receipt is done before it is written, as by a cancellation, it is never sent."""
 
-    __slots__ = ("number", "made_at", "fields", "content", "size", "receipt")
+    __slots__ = ("fields", "content", "size", "receipt")
 
     def __init__(self, data: bytes | str, fields: Line) -> None:
-        self.number = next(NUMBERS)
-        self.made_at = time.time()
         self.fields = fields
         self.content = to_bytes(data)
         self.size = len(self.content) + BYTES_PER_MESSAGE

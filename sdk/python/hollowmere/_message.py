@@ -44,6 +44,11 @@ class Message:
         """Its data as UTF-8. Bytes that are not become U+FFFD."""
         return self.data.decode(errors="replace")
 
+    @property
+    def _label(self) -> str:
+        """That of our own stream, if it is an answer."""
+        return self.answers or self.stream
+
     def ack(self) -> asyncio.Future[Line]:
         """Says that you have this and every earlier message of its stream. Await it to know that this has counted."""
         return self._session.ack(self)

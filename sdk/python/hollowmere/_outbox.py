@@ -5,9 +5,8 @@ from functools import partial
 
 from hollowmere._connection import DISCONNECTED, Connection, Line
 from hollowmere._errors import Failed
-from hollowmere._labels import new_label
+from hollowmere._labels import is_ours, new_label
 from hollowmere._letter import Letter
-from hollowmere._resends import Resends
 from hollowmere._send_queue import Lane, SendQueue
 
 RECONNECT_SECONDS = 60
@@ -19,13 +18,15 @@ CUT_OFF: Line = {"event": "failed", "outcome": "unknown", "reason": "disconnecte
 
 
 class Outbox:
-    """Takes each letter to its one outcome, in the order of its lane. While the router is away, new ones wait."""
+    """Takes each letter to its one outcome, in the order of its lane. While the router is away, new ones wait.
+
+    It never sends again what may have arrived: only the program can judge whether a mailbox still knows the key.
+    """
 
     def __init__(self) -> None:
         self._connection: Connection | None = None
         self._closed = False
         self._queue = SendQueue(self._write_next)
-        self._resends = Resends()
         self._lanes: dict[tuple[str, str], Lane] = {}
         self._by_label: dict[str, Lane] = {}  # Those whose stream has not ended.
         self._lingering: dict[str, OrderedDict[Lane, None]] = defaultdict(OrderedDict)  # By kind.
@@ -41,8 +42,11 @@ class Outbox:
         self._add(self._new_lane(("ask", label), peer_of(letter), label), letter)
 
     def reply(self, stream: str, peer: str, letter: Letter, is_stored: bool, is_response: bool, anew: bool) -> None:
-        """Once a stored stream has ended, or with `anew`, its answers take another."""
+        """Once a stored stream has ended, or with `anew`, its answers take another. So does a live one of our own."""
         lane = self._lanes.get(("reply", stream)) or self._by_label.get(stream)
+        if not is_stored and is_ours(stream) and (lane is None or lane.is_closing):
+            letter.fields["to"] = peer
+            return self.send(letter)
         if lane is None:
             lane = self._new_lane(("reply", stream), peer, new_label(is_response) if anew else stream)
             lane.answers = stream if is_stored else None
@@ -70,15 +74,17 @@ class Outbox:
         self._connection = None
         self._closed = for_good
         self._queue.set_window(0)
-        for lane, letter in self._accepted.values():
-            self._settle(lane, letter, CUT_OFF)
+        for _, letter in self._accepted.values():
+            letter.settle(CUT_OFF)
         self._accepted.clear()
         self._give_up()  # They must not pass an earlier message whose fate is unknown.
 
     def on_outcome(self, event: Line) -> None:
         if accepted := self._accepted.pop((event["stream"], event["seq"]), None):
             lane, letter = accepted
-            self._settle(lane, letter, event)
+            if lane.answers and event["event"] == "delivered" and ("until" in event or lane.label != lane.answers):
+                self._linger(lane)  # We opened its stream. One that the asker opened is the asker's to close.
+            letter.settle(event)
             lane.unsettled -= 1
             if event["event"] == "failed":
                 self._end_stream(lane, event["reason"])
@@ -91,21 +97,7 @@ class Outbox:
 
     def _new_lane(self, name: tuple[str, str], peer: str, label: str) -> Lane:
         self._lanes[name] = self._by_label[label] = lane = Lane(name, peer, label)
-        self._lead_with_resends(lane)
         return lane
-
-    def _lead_with_resends(self, lane: Lane) -> None:
-        if lane.is_for_sends:
-            lane.waiting.extendleft(reversed(self._resends.copies_for(lane.peer)))
-
-    def _settle(self, lane: Lane, letter: Letter, outcome: Line) -> None:
-        if lane.is_for_sends and outcome["event"] == "delivered":
-            self._resends.on_receipt(lane.peer, letter, outcome["as"])
-        elif lane.is_for_sends and outcome["outcome"] == "unknown":
-            self._resends.on_unknown(lane.peer, letter)
-        elif lane.answers and outcome["event"] == "delivered" and ("until" in outcome or lane.label != lane.answers):
-            self._linger(lane)  # We opened its stream. One that the asker opened is the asker's to close.
-        letter.settle(outcome)
 
     def _add(self, lane: Lane, letter: Letter) -> None:
         lane.waiting.append(letter)
@@ -139,7 +131,6 @@ class Outbox:
                 self._lingering[lane.name[0]].pop(lane, None)
             lane.has_ended = lane.is_open = False
             self._by_label[lane.label] = lane
-            self._lead_with_resends(lane)
         self._queue.offer(lane)
 
     def _forget_if_done(self, lane: Lane) -> None:
@@ -172,8 +163,7 @@ class Outbox:
         self._queue.on_answered(lane, letter)
         if reply["ok"]:
             lane.is_open = True
-            if "key" not in letter.fields:  # Or it may have to go again.
-                letter.content = b""
+            letter.content = b""
             self._accepted[lane.label, reply["seq"]] = (lane, letter)
             return
         lane.unsettled -= 1
@@ -182,7 +172,7 @@ class Outbox:
             lane.has_ended = True
             self._by_label.pop(lane.label, None)
         elif reply is DISCONNECTED:
-            self._settle(lane, letter, CUT_OFF)
+            letter.settle(CUT_OFF)
         else:
             letter.fail(Failed(reply["error"], "not_delivered", reply["hint"]))
         if reply["error"] not in MISTAKES:

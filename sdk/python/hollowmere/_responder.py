@@ -1,6 +1,8 @@
 import asyncio
+import heapq
+import math
 import time
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -8,6 +10,7 @@ from hollowmere._answers import Answer, Answers
 from hollowmere._errors import LOG
 from hollowmere._inbox import Inbox
 from hollowmere._message import Message
+from hollowmere._session import Session
 
 Handler = Callable[[Message], Answer | Awaitable[Answer]]
 Running = dict[str, asyncio.Future[Answer]]  # The handlers of one call of `run`, by stream.
@@ -18,12 +21,19 @@ SLICE_SECONDS = 0.01
 
 
 class Responder:
-    """Runs a handler for each message: those of one stream in turn, and streams side by side. Senders take turns."""
+    """Runs a handler for each message: those of one stream in turn, and streams side by side. Senders take turns.
+
+    A mailbox may hold one sender's messages on several streams, of which each continues the last. So there, one
+    sender's begin in the order of their arrival. A live sender's next stream begins only when the last is settled.
+    """
 
     def __init__(self, inbox: Inbox, answers: Answers) -> None:
         self._inbox = inbox
         self._answers = answers
-        self._turns: OrderedDict[str, deque[str]] = OrderedDict()  # Each sender's lent streams that have no handler.
+        # Each sender's lent streams that have no handler, in a heap by their first message, and those that have one.
+        self._turns: OrderedDict[str, list[tuple[float, str]]] = OrderedDict()
+        self._busy: dict[str, set[str]] = {}
+        self._session: Session | None = None
         self._in_hand = 0
 
     async def run(self, handler: Handler) -> None:
@@ -34,6 +44,10 @@ class Responder:
                 has_more = self._begin_some(handler, running)
                 self._inbox.set_starved(self, not has_more and self._in_hand < MAX_IN_HAND)
                 await (asyncio.sleep(0) if has_more else self._inbox.news.wait())
+        except asyncio.CancelledError:
+            if cancelled := self._stop(running):  # Their messages must be back in place before the next reader begins.
+                await asyncio.wait(cancelled)
+            raise
         finally:
             self._stop(running)
         if self._inbox.error:
@@ -41,6 +55,9 @@ class Responder:
 
     def _begin_some(self, handler: Handler, running: Running) -> bool:
         """True if its time ran out first."""
+        if self._session is not self._inbox.session:  # A new connection shows its messages anew.
+            self._session = self._inbox.session
+            self._give_back_turns()
         while first := self._inbox.lend_next():
             self._queue(first)
         until = time.monotonic() + SLICE_SECONDS
@@ -54,16 +71,23 @@ class Responder:
         return False
 
     def _queue(self, message: Message) -> None:
-        self._turns.setdefault(message.sender, deque()).append(message.stream_id)
+        turn = (self._inbox.first_number(message.stream_id), message.stream_id)
+        heapq.heappush(self._turns.setdefault(message.sender, []), turn)
 
     def _next_turn(self) -> str | None:
-        sender = next(filter(self._answers.has_room_for, self._turns), None) if self._answers.has_room() else None
+        sender = next(filter(self._may_begin, self._turns), None) if self._answers.has_room() else None
         if sender is None:
             return None
         streams = self._turns.pop(sender)
         if len(streams) > 1:
             self._turns[sender] = streams
-        return streams.popleft()
+        return heapq.heappop(streams)[1]
+
+    def _may_begin(self, sender: str) -> bool:
+        if not self._answers.has_room_for(sender):
+            return False
+        earlier = map(self._inbox.first_number, self._busy.get(sender, ()) if self._inbox.session.is_mailbox else ())
+        return self._turns[sender][0][0] < min(earlier, default=math.inf)
 
     def _begin(self, handler: Handler, message: Message, running: Running) -> None:
         try:
@@ -72,6 +96,7 @@ class Responder:
                 running[message.stream_id] = future = asyncio.ensure_future(result)
                 future.add_done_callback(partial(self._on_done, message, running))
                 self._in_hand += 1
+                self._busy.setdefault(message.sender, set()).add(message.stream_id)
                 return
             self._answers.give(message, result)
         except BaseException as error:
@@ -83,6 +108,9 @@ class Responder:
 
     def _on_done(self, message: Message, running: Running, future: asyncio.Future[Answer]) -> None:
         self._in_hand -= 1
+        self._busy[message.sender].remove(message.stream_id)
+        if not self._busy[message.sender]:
+            del self._busy[message.sender]
         self._inbox.news.set()
         was_stopped = running.pop(message.stream_id, None) is None
         if was_stopped and future.cancelled() and (message._session.is_mailbox or self._inbox.is_closed):
@@ -99,17 +127,23 @@ class Responder:
             self._pass_on(message)
 
     def _pass_on(self, finished: Message) -> None:
-        if self._inbox.has_lent(finished.stream_id):
+        if self._inbox.first_number(finished.stream_id) < math.inf:
             self._queue(finished)
         else:
             self._inbox.give_back(finished.stream_id)
 
-    def _stop(self, running: Running) -> None:
+    def _stop(self, running: Running) -> list[asyncio.Future[Answer]]:
         self._inbox.set_starved(self, False)
-        while running:
-            running.popitem()[1].cancel()
+        cancelled = list(running.values())
+        running.clear()
+        for future in cancelled:
+            future.cancel()
+        self._give_back_turns()
+        return cancelled
+
+    def _give_back_turns(self) -> None:
         while self._turns:
-            for stream_id in self._turns.popitem()[1]:
+            for _, stream_id in self._turns.popitem()[1]:
                 self._inbox.give_back(stream_id)
 
 

@@ -2,6 +2,7 @@ import asyncio
 import math
 import time
 from collections import OrderedDict
+from dataclasses import dataclass
 from functools import partial
 
 from hollowmere._connection import DISCONNECTED, Connection, Line
@@ -16,14 +17,28 @@ ACK_AGAIN_SECONDS = 5
 PASSING_ACK_ERRORS = {"no_capacity", "mailbox_unavailable", "storage"}
 
 
+@dataclass(slots=True)
+class Held:
+    """The messages of one stream that the program has taken, and has not acknowledged."""
+
+    first: int
+    last: int = -1
+    until: float = math.inf
+    finished: int = -1  # The last behind them that the library would acknowledge.
+
+
 class Session:
-    """Acknowledges and answers the messages of one connection. No ack of its passes a message that was dropped."""
+    """Acknowledges and answers the messages of one connection.
+
+    No ack passes a message that was dropped, and none of the library's own passes one that the program holds.
+    """
 
     def __init__(self, connection: Connection, outbox: Outbox, is_mailbox: bool) -> None:
         self.connection = connection
         self.is_mailbox = is_mailbox
         self._outbox = outbox
         self._dropped: OrderedDict[str, tuple[int, float]] = OrderedDict()  # From which seq, and until when.
+        self._held: OrderedDict[str, Held] = OrderedDict()
         self._unacked: dict[str, int] = {}
         self._refused_acks: dict[str, int] = {}
 
@@ -40,8 +55,20 @@ class Session:
         if not self._is_dropped(stream_id, seq):
             self._dropped[stream_id] = (seq, math.inf if self.is_mailbox else now + STREAM_ENDS_SECONDS)
 
+    def hold(self, message: Message) -> None:
+        now = time.monotonic()
+        while self._held and next(iter(self._held.values())).until < now:
+            stream_id, expired = self._held.popitem(last=False)
+            self.drop(stream_id, expired.first)
+        held = self._held.setdefault(message.stream_id, Held(message.seq))
+        self._held.move_to_end(message.stream_id)
+        held.last = message.seq
+        if not self.is_mailbox:
+            held.until = now + STREAM_ENDS_SECONDS
+
     def ack(self, message: Message) -> asyncio.Future[Line]:
         if not self._is_dropped(message.stream_id, message.seq):
+            self._release(message)
             return self.connection.call({"op": "ack", "stream": message.stream_id, "seq": message.seq})
         refused: asyncio.Future[Line] = self.connection.loop.create_future()
         refused.set_exception(HollowmereError("timeout", "A message of that stream came too late."))
@@ -49,6 +76,11 @@ class Session:
 
     def ack_soon(self, stream_id: str, seq: int) -> None:
         """For a message that nobody waits on. One ack then covers all of its stream from this turn of the loop."""
+        if self._is_dropped(stream_id, seq):
+            return
+        if (held := self._held.get(stream_id)) and seq >= held.first:
+            held.finished = max(held.finished, seq)
+            return
         if not self._unacked:
             self.connection.loop.call_soon(self.write_acks)
         self._unacked[stream_id] = max(seq, self._unacked.get(stream_id, seq))
@@ -67,6 +99,15 @@ class Session:
         else:
             self._outbox.reply(stream, peer, letter, self.is_mailbox, is_response, anew)
         return letter.receipt
+
+    def _release(self, acknowledged: Message) -> None:
+        held = self._held.get(acknowledged.stream_id)
+        if held and acknowledged.seq < held.last:
+            held.first = max(held.first, acknowledged.seq + 1)
+        elif held:
+            del self._held[acknowledged.stream_id]
+            if held.finished > acknowledged.seq:
+                self.ack_soon(acknowledged.stream_id, held.finished)
 
     def _on_ack(self, stream_id: str, seq: int, reply: Line) -> None:
         if reply["ok"] or reply is DISCONNECTED:

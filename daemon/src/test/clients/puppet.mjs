@@ -15,6 +15,8 @@ let release = () => {};
 const released = new Promise((resolve) => (release = () => resolve(undefined)));
 /** @type {((value: unknown) => void)[]} */
 const held = [];
+/** @type {Message[]} */
+const kept = [];
 /** @type {Message} */
 let lastAnswer;
 
@@ -77,8 +79,22 @@ const commands = {
     let left = Number(count);
     for await (const message of me) {
       console.log("got", title(message));
+      commands.finish(); // Its ack may cover those.
       message.ack();
       if (--left === 0) break;
+    }
+  },
+  // Takes a message, and acknowledges it only at `finish`.
+  async keep() {
+    const { value: message } = await me[Symbol.asyncIterator]().next();
+    if (!message) return;
+    kept.push(message);
+    console.log("kept", title(message));
+  },
+  finish() {
+    for (const message of kept.splice(0)) {
+      console.log("finished", message.text);
+      message.ack();
     }
   },
   serve: () => me.onRequest(handle),

@@ -22,6 +22,7 @@ class Puppet:
         self.me = me
         self.released = asyncio.Event()
         self.stepped = asyncio.Event()
+        self.kept: list[hollowmere.Message] = []
         self.latest: dict[str, asyncio.Task[None]] = {}
         self.tasks: set[asyncio.Task[None]] = set()
 
@@ -60,7 +61,26 @@ class Puppet:
         for _ in range(int(count)):
             message = await anext(self.me)
             print("got", title(message))
+            await self.finish()  # Its ack may cover those.
             message.ack().add_done_callback(lambda counted: counted.exception())
+
+    async def keep(self) -> None:
+        """Takes a message, and acknowledges it only at `finish`."""
+        self.kept.append(await anext(self.me))
+        print("kept", title(self.kept[-1]))
+
+    async def finish(self) -> None:
+        while self.kept:
+            message = self.kept.pop(0)
+            print("finished", message.text)
+            message.ack().add_done_callback(lambda counted: counted.exception())
+
+    async def switch(self) -> None:
+        """From handlers to `read`, with no pause."""
+        self.latest["serve"].cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await self.latest["serve"]
+        await self.read()
 
     async def serve(self) -> None:
         await self.me.on_request(self.handle)

@@ -222,6 +222,10 @@ public final class Mailbox implements Destination.Listener {
         if (cursor != null) cursor.reader().onClosed(stream, reason);
     }
 
+    public boolean publishes() {
+        return plan.publishes();
+    }
+
     Plan plan() {
         return plan;
     }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.garlic.SiteInvitation;
@@ -204,6 +205,8 @@ final class ApiSession {
 
         if (name != null && request.has("secret"))
             throw Rejection.badRequest("An \"open\" has \"name\" or \"secret\", and not both.");
+        Address expected = request.has("address") ? request.address("address") : null;
+        if (name == null && expected != null) throw Rejection.badRequest("\"address\" needs \"name\".");
         Seed throwaway = request.has("secret") ? request.seed("secret") : Seed.generate(new SecureRandom());
 
         OwnSlots slot = request.slot();
@@ -223,15 +226,32 @@ final class ApiSession {
         pendingOpen = attempt;
         if (name == null) {
             bindDirect(attempt, new SiteKeys(throwaway, null), publish, slot);
-        } else if (mailbox) {
-            openMailbox(
-                    name,
-                    request.has("publish") ? new Placement.Publishing(placement, publish) : placement,
-                    attempt,
-                    credit);
-        } else {
-            withKeysOf(name, attempt, keys -> bindDirect(attempt, keys, publish, slot));
+            return;
         }
+        Placement where = request.has("publish") ? new Placement.Publishing(placement, publish) : placement;
+        Runnable bind = mailbox
+                ? () -> openMailbox(name, where, attempt, credit)
+                : () -> withKeysOf(name, attempt, keys -> bindDirect(attempt, keys, publish, slot));
+        if (expected == null) bind.run();
+        else ifNameHas(expected, name, attempt, bind);
+    }
+
+    /** It writes nothing, so the right keys can still be imported. */
+    private void ifNameHas(Address expected, String name, PendingOpen attempt, Runnable bind) {
+        DataDirectory directory = services.directory();
+        Consumer<Boolean> onRead = isRight -> {
+            if (!isRight) attempt.fail(Rejection.wrongKeys());
+            else if (!attempt.isAnswered()) bind.run();
+        };
+        services.disk()
+                .run(
+                        () -> directory.hasKeys(name)
+                                && directory
+                                        .savedKeys(name)
+                                        .address(new SodiumCrypto())
+                                        .equals(expected),
+                        onRead,
+                        failure -> attempt.fail(Rejection.of(failure)));
     }
 
     private void serve(ApiRequest request) throws Rejection {

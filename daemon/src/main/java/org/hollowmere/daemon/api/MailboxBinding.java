@@ -255,6 +255,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
         if (!isReadable || pendingOpen.isAnswered()) return;
         var fields = new ArrayList<Object>(
                 List.of("address", destination().address().revealText(), "unbroken_since", mailbox.unbrokenSince()));
+        fields.addAll(List.of("publish", mailbox.publishes()));
         HostedDrop drop = mailbox.drop();
         if (drop != null) fields.addAll(List.of("drop", drop.address().revealText(), "quota", drop.quotaBytes()));
         pendingOpen.succeedWith(fields.toArray());

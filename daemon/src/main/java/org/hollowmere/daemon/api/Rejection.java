@@ -57,6 +57,12 @@ final class Rejection extends Exception {
         return inUse("Another application has that name open. Stop it, or choose another name.");
     }
 
+    static Rejection wrongKeys() {
+        return new Rejection(
+                "wrong_keys",
+                "This router does not have the keys of that address under that name. Restore them with `hollowmere keys import`.");
+    }
+
     static Rejection notReady(Destination destination) {
         return destination.awaitsPublication() ? of(Reason.NOT_READY, ErrorHints.UNPUBLISHED) : of(Reason.NOT_READY);
     }

@@ -43,6 +43,60 @@ class HandlersIT extends ScriptedCases {
     }
 
     @ForHandlers
+    void oneSendersStoredMessagesBeginInTheOrderOfTheirArrival(Library library) throws Exception {
+        start(library, "file");
+        List<String> texts = List.of("note-0", "note-1", "wait-2", "note-3", "note-4", "note-5");
+        for (int i = 0; i < 6; i++) router.show("them", "in-" + i / 4, i % 4, texts.get(i));
+        router.drain(puppet);
+        puppet.tell("serve");
+        router.drain(puppet);
+        router.show("another", "in-2", 0, "note-beside");
+
+        assertThat(puppet.lines(4))
+                .containsExactly("handling note-0", "handling note-1", "handling wait-2", "handling note-beside");
+        assertThat(puppet.tell("release").lines(3))
+                .containsExactly("handling note-3", "handling note-4", "handling note-5");
+    }
+
+    @ForHandlers
+    void aLiveSendersStreamsAreServedSideBySide(Library library) throws Exception {
+        start(library, "live");
+        puppet.tell("serve");
+        router.show("them", "in-0", 0, "wait", live());
+        router.show("them", "in-0", 1, "note-behind", live());
+        router.show("them", "in-1", 0, "note-beside", live());
+
+        assertThat(puppet.lines(2)).containsExactly("handling wait", "handling note-beside");
+    }
+
+    @Test
+    void aReaderThatFollowsACancelledCallGetsOneSendersMessagesInOrder() throws Exception {
+        start(Library.PYTHON, "file");
+        puppet.tell("serve");
+        router.show("them", "in-0", 0, "wait");
+        router.show("them", "in-0", 1, "second");
+        router.show("them", "in-1", 0, "third");
+        assertThat(puppet.line()).isEqualTo("handling wait");
+        router.drain(puppet);
+
+        assertThat(puppet.tell("switch").lines(3)).containsExactly("got wait again", "got second", "got third");
+    }
+
+    @ForHandlers
+    void aHandlersAckWaitsForAnEarlierMessageThatTheProgramHolds(Library library) throws Exception {
+        start(library, "file");
+        router.show("them", "in", 0, "first");
+        assertThat(puppet.tell("keep").line()).isEqualTo("kept first");
+        router.show("them", "in", 1, "note");
+        assertThat(puppet.tell("serve").line()).isEqualTo("handling note");
+
+        router.drain(puppet);
+        assertThat(router.acked("in")).isEqualTo(-1);
+        puppet.tell("finish");
+        router.awaitAck("in", 1);
+    }
+
+    @ForHandlers
     void aSecondReaderIsGivenNothingOfAStreamThatAHandlerHasInHand(Library library) throws Exception {
         start(library, "file");
         puppet.tell("serve");
@@ -140,12 +194,12 @@ class HandlersIT extends ScriptedCases {
     void anAskerThatTakesNoAnswersIsGivenFewAndHoldsUpNobody(Library library) throws Exception {
         start(library, "live");
         puppet.tell("serve");
-        for (int seq = 0; seq < 300; seq++) router.show("greedy", "in", seq, "big", live());
-        router.show("them", "other", 0, "hello", live());
+        for (int seq = 0; seq < 300; seq++) router.show("greedy", "in-0", seq, "big", live());
+        router.show("them", "in-1", 0, "hello", live());
 
-        while (!router.next("send").text("stream").equals("other")) {}
+        while (!router.next("send").text("stream").equals("in-1")) {}
         router.drain(puppet);
-        assertThat(router.acked("in")).isBetween(10L, 30L);
+        assertThat(router.acked("in-0")).isBetween(10L, 30L);
     }
 
     @ForHandlers
@@ -209,7 +263,7 @@ class HandlersIT extends ScriptedCases {
         assertThat(puppet.line()).isEqualTo("handling wait");
         router.open();
         router.show("them", "in", 0, "wait", "again", true);
-        router.show("them", "other", 0, "note");
+        router.show("another", "other", 0, "note");
 
         assertThat(puppet.line()).isEqualTo("handling note");
         assertThat(puppet.tell("release").line()).isEqualTo("handling wait again");

@@ -21,6 +21,7 @@ import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.mail.drop.DropAddress;
+import org.hollowmere.node.store.DataDirectory;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -123,6 +124,47 @@ class LibrariesIT {
             NETWORK.restart(ASKERS);
             assertThat(asker.tell("ask " + address + " 9").line()).isEqualTo(answer(9));
             asker.finish();
+        }
+    }
+
+    @ForHandlers
+    void aNameWhoseKeysAreLostTakesNoNewOnesAndGoesOnOnceTheyAreImported(Library library) throws Exception {
+        var directory = new DataDirectory(NETWORK.data(BOTS));
+        String name = "orphan-" + library;
+        try (Peer bot = start(library, BOTS, "orphan", "live").tell("serve");
+                Peer asker = start(library, ASKERS, "-", "live")) {
+            String address = bot.line();
+            asker.line();
+            byte[] backup = directory.exportKeys(name);
+            NETWORK.kill(BOTS);
+            directory.deleteKeys(name);
+            NETWORK.restart(BOTS);
+
+            bot.awaitComplaint("keys import");
+            assertThat(directory.hasKeys(name)).isFalse();
+            directory.importKeys(name, backup);
+            Run.await(
+                    "an answer",
+                    () -> asker.tell("ask " + address + " 9").line().equals(answer(9)));
+        }
+    }
+
+    @Test
+    void aMailboxIsNotOpenedForAnotherAddressAndSaysWhetherItIsPublished() throws Exception {
+        String token = Files.readString(NETWORK.mailHosts().token()).strip();
+        String drop = leaveMailbox(Library.JAVA, "expected", "drop:" + token);
+        String address = DropAddress.parse(drop).owner().revealText();
+        String other = leaveMailbox(Library.JAVA, "unexpected", "file");
+        try (Client client = NETWORK.connect(BOTS)) {
+            assertThatThrownBy(() -> Client.await(
+                            client.request("open", "name", "expected-JAVA", "mailbox", true, "address", other)))
+                    .isInstanceOfSatisfying(
+                            Refusal.class, it -> assertThat(it.code()).isEqualTo("wrong_keys"));
+            assertThat(Client.await(client.request(
+                                    "open", "name", "expected-JAVA", "mailbox", true, "address", address))
+                            .all())
+                    .containsEntry("address", address)
+                    .containsEntry("publish", false);
         }
     }
 

@@ -25,6 +25,9 @@ final class ModelRouter {
     /** A stream of messages to the program. {@code answered} is the label of the request that it answers, or empty. */
     record Incoming(String id, String from, String answered, List<String> texts) {}
 
+    /** Of an answer, which come one by one. */
+    private static final int PARTS = 4;
+
     private static final List<String> REASONS = List.of("not_found", "timeout", "no_capacity", "peer_full");
 
     private static final class Outgoing {
@@ -43,6 +46,9 @@ final class ModelRouter {
     /** Those that the program may not be told were not delivered. */
     final Set<String> mayHaveArrived = new HashSet<>();
 
+    /** For each connection, the texts that it has been shown, in that order. */
+    final List<List<String>> arrivals = new ArrayList<>(List.of(new ArrayList<>()));
+
     private final ScriptedRouter socket;
     private final RandomGenerator random;
     private final boolean isMailbox;
@@ -51,6 +57,7 @@ final class ModelRouter {
     private final Map<String, Integer> shown = new HashMap<>();
 
     private final Set<String> shownBefore = new HashSet<>();
+    private final Set<String> keys = new HashSet<>();
     private final Set<String> gone = new HashSet<>();
 
     ModelRouter(ScriptedRouter socket, RandomGenerator random, boolean isMailbox) {
@@ -63,6 +70,7 @@ final class ModelRouter {
         socket.open("send_window", WINDOW);
         outgoing.clear();
         shown.clear();
+        arrivals.add(new ArrayList<>());
         if (!isMailbox) incoming.forEach(it -> gone.add(it.id));
     }
 
@@ -99,6 +107,8 @@ final class ModelRouter {
                 step(entry.getKey(), entry.getValue(), isCalm);
         }
         for (Incoming stream : incoming) {
+            if (!stream.answered.isEmpty() && stream.texts.size() < PARTS && (isCalm || random.nextInt(8) == 0))
+                stream.texts.add("more" + stream.texts.size() + "-" + stream.texts.getFirst());
             if (!gone.contains(stream.id) && (isCalm || random.nextInt(3) == 0)) show(stream);
         }
     }
@@ -129,8 +139,9 @@ final class ModelRouter {
         String label = next.getValue().text("stream");
         socket.deliver(next.getValue(), next.getKey());
         delivered.add(text);
-        if (text.startsWith("ask-"))
-            incoming.add(new Incoming(label, next.getValue().text("to"), label, List.of("re-" + text, "more-" + text)));
+        if (!text.startsWith("ask-")) return;
+        if (next.getValue().all().get("key") instanceof String key && !keys.add(key)) return;
+        incoming.add(new Incoming(label, next.getValue().text("to"), label, new ArrayList<>(List.of("re-" + text))));
     }
 
     private void end(String label, Outgoing stream, String reason) throws IOException {
@@ -149,6 +160,7 @@ final class ModelRouter {
             var more = new ArrayList<Object>(List.of("again", !shownBefore.add(text)));
             if (!stream.answered.isEmpty()) more.addAll(List.of("answers", stream.answered));
             if (!isMailbox) more.addAll(List.of(ScriptedCases.live()));
+            arrivals.getLast().add(text);
             socket.show(stream.from, stream.id, seq, text, more.toArray());
         }
         shown.put(stream.id, seq);

@@ -3,9 +3,12 @@ package org.hollowmere.daemon.libraries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -24,6 +27,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 @SuppressWarnings("NullAway.Init") // The test begins by setting them.
 class RandomFaultsIT extends ScriptedCases {
     private static final int STEPS = 400;
+    /** The keyed requests to one peer among so many acts are repeats of one question. */
+    private static final int REPEATS_AMONG = 100;
+
     private static final List<String> PEERS = List.of("ann", "ben", "cat");
     private static final List<String> KINDS =
             List.of("plain", "plain", "plain", "note", "note", "nap", "nap", "hold", "hold", "hold");
@@ -33,11 +39,15 @@ class RandomFaultsIT extends ScriptedCases {
     private final Set<String> begun = new HashSet<>();
     private final Set<String> finished = new HashSet<>();
     private final Set<String> read = new HashSet<>();
+    private final Set<String> kept = new HashSet<>();
+    private final Map<String, String> keys = new HashMap<>();
+    private final Map<String, Incoming> streamOf = new HashMap<>();
     private final List<String> outcomes = new ArrayList<>();
     private SplittableRandom random;
     private ModelRouter model;
     private boolean isMailbox;
     private boolean isServing;
+    private String lastRead = "";
     private int linesJudged;
     private int texts;
 
@@ -70,7 +80,7 @@ class RandomFaultsIT extends ScriptedCases {
         if (!isServing) puppet.tell("serve");
         while (outcomes.size() < calls.size()
                 || (isMailbox && !model.incoming.stream().allMatch(this::isAcknowledged))) {
-            puppet.tell("step");
+            puppet.tell("step; finish");
             model.step(true);
             exchange();
         }
@@ -86,7 +96,7 @@ class RandomFaultsIT extends ScriptedCases {
         texts++;
         String peer = PEERS.get(random.nextInt(PEERS.size()));
         String name = peer + "-" + (100_000 + texts);
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(20)) {
             case 0, 1, 2, 3, 4 -> arrive(peer, name);
             case 5, 6, 7 ->
                 call(commands, "send", peer, "send-" + name, random.nextBoolean() ? 0 : random.nextInt(40_000));
@@ -103,6 +113,13 @@ class RandomFaultsIT extends ScriptedCases {
                 else if (library == Library.PYTHON) commands.add("cancel serve");
                 isServing = !isServing || library != Library.PYTHON;
             }
+            case 16, 17 -> {
+                String key = peer + "-" + texts / REPEATS_AMONG;
+                keys.put("ask-" + name, key);
+                call(commands, "request", peer, "ask-" + name, (1 << random.nextInt(7)) + " " + key);
+            }
+            case 18 -> commands.add(random.nextInt(3) == 0 ? "keep" : "step");
+            case 19 -> commands.add(random.nextInt(3) == 0 ? "finish" : "step");
             default -> {
                 String command = List.of("read", "request", "send").get(random.nextInt(3));
                 if (library == Library.PYTHON && cancellable.remove(command))
@@ -111,7 +128,7 @@ class RandomFaultsIT extends ScriptedCases {
         }
     }
 
-    private void call(List<String> commands, String command, String to, String text, int more) {
+    private void call(List<String> commands, String command, String to, String text, Object more) {
         commands.add(command + " " + to + " " + text + " " + more);
         calls.add(text);
         cancellable.add(command);
@@ -127,7 +144,9 @@ class RandomFaultsIT extends ScriptedCases {
         String kind = random.nextInt(40) > 0
                 ? KINDS.get(random.nextInt(KINDS.size()))
                 : random.nextBoolean() ? "raise" : "abort";
-        open.get(open.size() - 1 - random.nextInt(3)).texts().add(kind + "-" + name);
+        Incoming stream = open.get(open.size() - 1 - random.nextInt(3));
+        stream.texts().add(kind + "-" + name);
+        streamOf.put(kind + "-" + name, stream);
     }
 
     private void exchange() throws Exception {
@@ -141,7 +160,7 @@ class RandomFaultsIT extends ScriptedCases {
     private void judge(String line) {
         String[] words = line.split(" ", -1);
         switch (words[0]) {
-            case "handling", "got" -> onShown(words[1], words[0].equals("got"), words.length > 2);
+            case "handling", "got", "kept" -> onShown(words[1], words[0], words.length > 2);
             case "finished" -> finished.add(words[1]);
             case "me", "frozen", "cancelled" -> {}
             default -> {
@@ -149,24 +168,55 @@ class RandomFaultsIT extends ScriptedCases {
                 if (words[1].equals("held")) assertThat(model.delivered).contains(words[0]);
                 if (line.contains("not_delivered"))
                     assertThat(model.mayHaveArrived).doesNotContain(words[0]);
-                if (words[1].equals("answered")) assertThat(read).contains("re-" + words[0]);
+                if (words[1].equals("answered")) judgeAnswer(words[0]);
             }
         }
     }
 
-    private void onShown(String text, boolean isRead, boolean again) {
+    private void judgeAnswer(String request) {
+        if (!keys.containsKey(request)) assertThat(lastRead).isEqualTo("re-" + request);
+        else assertThat(keys).containsEntry(lastRead.substring(lastRead.indexOf("ask-")), keys.get(request));
+    }
+
+    private void onShown(String text, String how, boolean again) {
         assertThat(begun.add(text) || again)
                 .as("%s is shown once, or as shown again", text)
                 .isTrue();
         for (Incoming stream : model.incoming) {
             int seq = stream.texts().indexOf(text);
-            if (seq > 0)
-                assertThat(finished)
-                        .as("what precedes " + text)
-                        .contains(stream.texts().get(seq - 1));
+            if (seq > 0 && !kept.contains(stream.texts().get(seq - 1)))
+                assertThat(finished.contains(stream.texts().get(seq - 1)))
+                        .as("what precedes %s was finished", text)
+                        .isTrue();
         }
-        if (isRead) read.add(text);
-        if (isRead || !text.matches(again ? "(nap|hold)-.*" : "(nap|hold|raise|abort)-.*")) finished.add(text);
+        if (how.equals("handling")) {
+            if (isMailbox && streamOf.containsKey(text)) judgeTurn(text);
+            if (!text.matches(again ? "(nap|hold)-.*" : "(nap|hold|raise|abort)-.*")) finished.add(text);
+        } else {
+            lastRead = text;
+            read.add(text);
+            (how.equals("kept") ? kept : finished).add(text);
+        }
+    }
+
+    /** The program may still be reading an earlier connection than the model's. */
+    private void judgeTurn(String text) {
+        assertThat(model.arrivals.stream()
+                        .filter(arrivals -> arrivals.contains(text))
+                        .anyMatch(arrivals -> arrivals.subList(0, arrivals.indexOf(text)).stream()
+                                .noneMatch(earlier -> isPassedBy(text, earlier))))
+                .as("%s begins after its sender's earlier messages", text)
+                .isTrue();
+    }
+
+    private boolean isPassedBy(String text, String earlier) {
+        Incoming stream = streamOf.get(earlier);
+        return stream != null
+                && !begun.contains(earlier)
+                && stream.from()
+                        .equals(Objects.requireNonNull(streamOf.get(text)).from())
+                && stream.texts().subList(0, stream.texts().indexOf(earlier)).stream()
+                        .noneMatch(it -> it.matches("(raise|abort)-.*"));
     }
 
     private void judgeAcks(Incoming stream) {

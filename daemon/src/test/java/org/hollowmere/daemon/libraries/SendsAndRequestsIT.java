@@ -6,6 +6,7 @@ import static org.hollowmere.daemon.libraries.ScriptedRouter.textOf;
 import java.util.List;
 import org.hollowmere.client.Fields;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of what the libraries send, and the fate of a request's answer. */
 class SendsAndRequestsIT extends ScriptedCases {
@@ -53,6 +54,57 @@ class SendsAndRequestsIT extends ScriptedCases {
     }
 
     @ForHandlers
+    void aRepeatedKeyedRequestGetsTheFirstAnswerThatHasComeAlready(Library library) throws Exception {
+        start(library, "file");
+        String label = askInVain();
+        router.show("them", "in-1", 0, "one", "answers", label);
+        router.drain(puppet);
+        puppet.tell("request them question 60 key");
+        router.deliver(router.next("send"));
+        router.show("them", "in-1", 1, "two", "answers", label);
+
+        assertThat(puppet.lines(2)).containsExactly("got one", "question answered");
+        router.drain(puppet);
+        assertThat(router.acked("in-1")).isZero();
+        assertThat(puppet.tell("read").line()).isEqualTo("got two");
+    }
+
+    @ForHandlers
+    void aRequestsAckWaitsForAnEarlierMessageThatTheProgramHolds(Library library) throws Exception {
+        start(library, "file");
+        String label = askInVain();
+        router.show("them", "in-1", 0, "one", "answers", label);
+        assertThat(puppet.tell("keep").line()).isEqualTo("kept one");
+        puppet.tell("request them question 60 key");
+        router.deliver(router.next("send"));
+        router.show("them", "in-1", 1, "two", "answers", label);
+
+        assertThat(puppet.line()).isEqualTo("got two");
+        router.drain(puppet);
+        assertThat(router.acked("in-1")).isEqualTo(-1);
+        puppet.tell("finish");
+        router.awaitAck("in-1", 1);
+    }
+
+    @ForHandlers
+    void repliesToALiveAnswerGoOnThoughItsRequestHasClosedItsStream(Library library) throws Exception {
+        start(library, "live");
+        puppet.tell("request them question 60");
+        Fields question = router.next("send");
+        router.deliver(question);
+        router.show("them", question.text("stream"), 0, "answer", live());
+        router.next("close");
+
+        puppet.tell("follow one; follow two");
+        List<Fields> replies = List.of(router.next("send"), router.next("send"));
+        assertThat(replies).map(ScriptedRouter::textOf).containsExactly("one", "two");
+        assertThat(replies.getFirst().text("stream"))
+                .isEqualTo(replies.getLast().text("stream"))
+                .isNotEqualTo(question.text("stream"));
+        assertThat(replies.getFirst().text("to")).isEqualTo("them");
+    }
+
+    @ForHandlers
     void repliesToAStoredStreamThatHasEndedTakeAnotherInOrder(Library library) throws Exception {
         start(library, "file");
         puppet.tell("request them question 60");
@@ -96,26 +148,21 @@ class SendsAndRequestsIT extends ScriptedCases {
     }
 
     @ForHandlers
-    void keyedMessagesOfUnknownFateLeadTheNextStreamToTheirMailbox(Library library) throws Exception {
-        start(library, "live");
-        puppet.tell("keyed box held; keyed box first; send box unkeyed; keyed box second; keyed stranger doubtful");
-        router.deliver(router.next("send"));
-        router.accept(router.next("send"));
-        router.drain(puppet);
-        router.open();
-        assertThat(puppet.lines(5)).contains("first failed unknown disconnected", "second failed unknown disconnected");
+    void aMessageOfUnknownFateIsNotSentAgainUnasked(Library library) throws Exception {
+        assertThat(sendsAfterAnUnknownOne(library)).map(ScriptedRouter::textOf).containsExactly("later");
+    }
 
-        puppet.tell("send box later; send stranger alone");
-        List<Fields> sends = List.of(router.next(), router.next(), router.next(), router.next());
-        assertThat(sends).map(ScriptedRouter::textOf).containsExactly("first", "second", "later", "alone");
-        assertThat(sends.getFirst().text("key")).isEqualTo("first");
-        router.deliver(sends.get(0));
-        router.fail(sends.get(1), router.accept(sends.get(1)), "unknown", "timeout");
-        router.refuse(sends.get(2), "stream_closed");
-        assertThat(puppet.line()).isEqualTo("later failed not_delivered stream_closed");
+    @Test
+    @ExpectedToFail("journal/bugs/unknown-message-is-overtaken.md")
+    void aMailboxIsToldThatAMessageFollowsOneOfUnknownFate() throws Exception {
+        assertThat(sendsAfterAnUnknownOne(Library.PYTHON))
+                .anyMatch(send -> send.all().containsValue("doubtful"));
+    }
 
-        puppet.tell("send box last");
-        assertThat(router.drain(puppet)).map(ScriptedRouter::textOf).containsExactly("second", "last");
+    @ForHandlers
+    void aNameIsOpenedAgainOnlyWithItsAddressAndNoMorePublicThanItWas(Library library) throws Exception {
+        start(library, "file", "publish", false);
+        assertThat(router.open().all()).containsEntry("address", "me").containsEntry("publish", false);
     }
 
     @ForHandlers
@@ -147,6 +194,26 @@ class SendsAndRequestsIT extends ScriptedCases {
         start(library, "file");
         puppet.tell("pester them");
         for (int restart = 0; restart < 10; restart++) router.open();
+    }
+
+    /** Returns the label of a keyed request that has timed out. */
+    private String askInVain() throws Exception {
+        puppet.tell("request them question 0.5 key");
+        Fields question = router.next("send");
+        router.deliver(question);
+        assertThat(puppet.line()).isEqualTo("question failed timeout");
+        return question.text("stream");
+    }
+
+    private List<Fields> sendsAfterAnUnknownOne(Library library) throws Exception {
+        start(library, "live");
+        puppet.tell("keyed box held; keyed box doubtful");
+        router.deliver(router.next("send"));
+        Fields doubtful = router.next("send");
+        router.fail(doubtful, router.accept(doubtful), "unknown", "peer_full");
+        assertThat(puppet.lines(2)).contains("doubtful failed unknown peer_full");
+        puppet.tell("send box later");
+        return router.drain(puppet);
     }
 
     private void answerWhileFrozen(Fields question) throws Exception {

@@ -122,6 +122,10 @@ public record DataDirectory(Path root) {
         return keys;
     }
 
+    public boolean hasKeys(String name) throws Problem {
+        return !Files.notExists(destinationKeyFile(name));
+    }
+
     /** Loads keys that exist already, and writes nothing. */
     public Seed savedKeys(String name) throws Problem {
         requireKeys(name);
@@ -386,7 +390,7 @@ public record DataDirectory(Path root) {
     }
 
     private void requireKeys(String name) throws Problem {
-        if (Files.notExists(destinationKeyFile(name))) {
+        if (!hasKeys(name)) {
             throw new ReaderFile.Unsuitable(
                     "There is no destination named " + name + ".", "`hollowmere keys list` shows the names.");
         }
