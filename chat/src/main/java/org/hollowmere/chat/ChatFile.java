@@ -19,7 +19,7 @@ import org.hollowmere.text.Text;
 
 /** One person's address book, history and outbox, in an SQLite file that one program has open at a time. {@link Columns} encrypts it. */
 final class ChatFile implements Closeable {
-    private static final int VERSION = 5;
+    private static final int VERSION = 6;
 
     /** The first that could be encrypted. */
     private static final int VERSION_WITH_KEY = 4;
@@ -75,7 +75,10 @@ final class ChatFile implements Closeable {
     private static final List<String> TO_VERSION_4 =
             List.of(VaultKey.TABLE, "CREATE TABLE plain_by_choice (yes INTEGER)");
 
-    /** An encrypted file has a row in {@code disguised} once {@link SharedValues} has run. */
+    /**
+     * An encrypted file has a row in {@code disguised} once {@link SharedValues} has run. No earlier message becomes a contact's
+     * last stored one, since its reader has no record of what it fetched and discarded.
+     */
     private static final List<String> TO_VERSION_5 = List.of(
             "CREATE TABLE disguised (yes INTEGER)",
             "CREATE TABLE mentions_due (yes INTEGER)",
@@ -84,11 +87,15 @@ final class ChatFile implements Closeable {
             "ALTER TABLE message ADD COLUMN forgotten INTEGER NOT NULL DEFAULT 0",
             "ALTER TABLE contact ADD COLUMN stored_number INTEGER",
             "ALTER TABLE contact ADD COLUMN stored_until INTEGER",
-            "UPDATE contact SET (stored_number, stored_until) = (SELECT number, iif(state = 'RECEIVED', NULL, until)"
-                    + " FROM delivery WHERE person = contact.id AND parts_stored > 0 ORDER BY message DESC LIMIT 1)",
             "CREATE TABLE heard (person INTEGER NOT NULL, first INTEGER NOT NULL, last INTEGER NOT NULL)",
             "CREATE INDEX heard_by_person ON heard (person)",
             "INSERT INTO heard SELECT person, first, last FROM seen WHERE first != 0");
+
+    /** {@code disguising} has how far {@link SharedValues} has come. Earlier versions did not note that someone was forgotten. */
+    private static final List<String> TO_VERSION_6 = List.of(
+            "CREATE TABLE disguising (pass INTEGER PRIMARY KEY, done_up_to INTEGER NOT NULL)",
+            "CREATE TABLE has_forgotten (yes INTEGER PRIMARY KEY)",
+            "INSERT INTO has_forgotten SELECT 1 FROM owner LIMIT 1");
 
     final Database database;
     final Columns columns;
@@ -126,13 +133,13 @@ final class ChatFile implements Closeable {
                 .orElseThrow(() -> new IOException("another chat has it open"));
         Closeable opened = lock;
         try {
-            int version = Database.versionAmong(file, VERSION, 1, 2, 3, 4);
+            int version = Database.versionAmong(file, VERSION, 1, 2, 3, 4, 5);
             Columns columns = unlock(file, version, passphrases);
             var chat = new ChatFile(folder, Database.open(file, VERSION, changesSince(0)), columns, lock, clock);
             opened = chat;
             chat.room.keepJournal();
             new Eraser(chat).eraseLooseParts();
-            new SharedValues(chat.database, columns, chat.book).disguiseIfDue();
+            new SharedValues(chat.database, columns, chat.book, chat.room).disguiseIfDue();
             chat.mentions.eraseUnknownIfDue();
             chat.tombstones.expire();
             chat.history.giveAgain();
@@ -200,7 +207,7 @@ final class ChatFile implements Closeable {
     }
 
     private static List<String> changesSince(int version) {
-        return Stream.of(VERSION_1, TO_VERSION_2, TO_VERSION_3, TO_VERSION_4, TO_VERSION_5)
+        return Stream.of(VERSION_1, TO_VERSION_2, TO_VERSION_3, TO_VERSION_4, TO_VERSION_5, TO_VERSION_6)
                 .skip(version)
                 .flatMap(List::stream)
                 .toList();
