@@ -31,7 +31,6 @@ final class Upkeep {
         this.disk = disk;
         timer = loop.timer(this::look);
         timer.after(LOOK_MILLIS);
-        loop.router().onPeersOutdated(this::savePeers);
         nextWarning = loop.now() + FIRST_WARNING_MILLIS;
     }
 

@@ -252,15 +252,23 @@ final class BackupDepositor {
         for (Link holder : holders) {
             Deposit last = deposits.get(holder);
             boolean due = last == null || env.now() >= last.renewAt;
-            if (!due && requireNonNull(last).namesHolder) continue;
-            PeerList list = lists.bestFor(idOf(holder), signersAtOthersThan(holder));
+            List<RouterId> others = signersAtOthersThan(holder);
+            PeerList list = lists.bestFor(idOf(holder), others);
             boolean namesHolder = list.names(idOf(holder));
-            if (!due && !namesHolder) continue;
+            if (!due && !(namesHolder && isOutdone(requireNonNull(last), list, others))) continue;
             // The first is repeated until it has paid for the holder's offers.
             int copies = last == null ? Math.ceilDiv(BackupOffers.FULL_PRICE, list.toBytes().length) : 1;
             for (int i = 0; i < copies; i++) holder.send(BackupFormat.withList(BackupFormat.DEPOSIT, list));
             deposits.put(holder, new Deposit(env.now() + RENEW_MILLIS, namesHolder, list.signer()));
         }
+    }
+
+    /** One signer must not supply every holder. If it were the last floodfill, nothing would confirm its list of relays. */
+    private static boolean isOutdone(Deposit last, PeerList best, List<RouterId> signersAtOthers) {
+        return !last.namesHolder
+                || (!best.signer().equals(last.signer)
+                        && !signersAtOthers.isEmpty()
+                        && signersAtOthers.stream().allMatch(last.signer::equals));
     }
 
     private List<RouterId> signersAtOthersThan(Link holder) {

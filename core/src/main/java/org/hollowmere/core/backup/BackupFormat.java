@@ -14,7 +14,6 @@ public final class BackupFormat {
     static final int DEPOSIT = 64;
     static final int ASK_FOR_LIST = 65;
     static final int SIGNED_LIST = 66;
-    static final int FORGET = 67;
 
     // Packets. They belong to no link, since a wiped router has no key in common with whoever returns its list.
     static final int OFFER = 0x18;

@@ -12,7 +12,7 @@ public interface BackupSource {
         /** It is a guard. */
         NONE,
         ADDRESS,
-        /** It may be given the router's lease records, or may be a far end, or lately was one. */
+        /** It keeps records, or may be a far end, or lately was one. */
         ADDRESS_AND_DESTINATIONS
     }
 

@@ -108,18 +108,23 @@ final class BackupStore {
         if (failed)
             offers.start(
                     link.endpoint(), cookies, BackupOffers.OFFER_FOR_MILLIS * deposit.paid / BackupOffers.FULL_PRICE);
-        env.timers().after(failed ? BackupOffers.OFFER_FOR_MILLIS : 0, () -> erase(link));
+        long id = link.id(); // The timer must not keep the link, which has the address.
+        env.timers().after(failed ? BackupOffers.OFFER_FOR_MILLIS : 0, () -> eraseIfClosed(id));
     }
 
-    /** Also what came on other links, which may have failed, or be those of the router's last run. */
-    void onAskedToForget(Link link) {
-        if (!link.isProven() || link.dialled() != null) return;
-        Endpoint asker = link.endpoint();
-        offers.stop(asker);
+    /** Also those whose links have failed. */
+    void eraseUnlisted() {
         for (Deposit deposit : List.copyOf(byLinkId.values())) {
-            if (deposit.link.endpoint().equals(asker)) erase(deposit.link);
+            if (!deposit.link.isFromUnlisted()) continue;
+            offers.stop(deposit.link.endpoint());
+            erase(deposit.link);
         }
-        links.hangUpOn(asker);
+        answered.clear();
+    }
+
+    private void eraseIfClosed(long linkId) {
+        Deposit deposit = byLinkId.get(linkId);
+        if (deposit != null && !links.has(linkId, deposit.link.endpoint())) erase(deposit.link);
     }
 
     private void erase(Link link) {

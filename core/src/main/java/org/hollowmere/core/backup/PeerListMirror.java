@@ -1,6 +1,7 @@
 package org.hollowmere.core.backup;
 
 import java.util.Collection;
+import java.util.stream.Stream;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.link.Links;
@@ -21,12 +22,14 @@ final class PeerListMirror {
     private final Links links;
     private final BackupSource source;
     private final PeerLists lists;
+    private final PeerListSigner signer;
     private final BackupOffers offers;
     private final AddressCookies cookies;
     private final TokenBucket answers;
     private final ExpiringMap<Endpoint, Boolean> answered;
 
-    PeerListMirror(Environment env, Links links, BackupSource source, PeerLists lists) {
+    PeerListMirror(Environment env, Links links, BackupSource source, PeerLists lists, PeerListSigner signer) {
+        this.signer = signer;
         this.env = env;
         this.links = links;
         this.source = source;
@@ -43,19 +46,28 @@ final class PeerListMirror {
     }
 
     void onRequest(Endpoint from, byte[] request, int length) {
-        if (!isServing() || answered.has(from)) return;
+        // A card that takes no link from the asker names others instead, and keeps nothing of it.
+        boolean refers = !links.admitsUnlisted();
+        if (!(isServing() || refers) || answered.has(from)) return;
         long token = Links.idIn(request);
         if (!cookies.isValid(from, token)) {
             // Someone who knows neither a link of ours nor a signer gets no sign that a router runs here.
             boolean known = links.has(token, from)
+                    || (refers && BackupFormat.names(request, length, links.id(), env.crypto()))
                     || lists.all().stream()
                             .anyMatch(list -> BackupFormat.names(request, length, list.signer(), env.crypto()));
             if (known) links.sendUnlinked(from, BackupFormat.withToken(BackupFormat.OFFER, cookies.issue(from)));
         } else if (answers.take()) {
-            answered.put(from, true);
-            for (PeerList list : lists.all())
-                links.sendUnlinked(from, BackupFormat.withList(BackupFormat.BACKUP, list));
+            if (!refers) answered.put(from, true);
+            for (PeerList list : Stream.concat(
+                            refers ? signer.forOneAsker().stream() : Stream.empty(),
+                            isServing() ? lists.all().stream() : Stream.empty())
+                    .toList()) links.sendUnlinked(from, BackupFormat.withList(BackupFormat.BACKUP, list));
         }
+    }
+
+    void forgetAskers() {
+        answered.clear();
     }
 
     void offerTo(Collection<Endpoint> addresses) {

@@ -95,6 +95,12 @@ final class Delays {
         if (worstMillis() >= SEVERE_FROM_MILLIS) severeAt = now;
     }
 
+    /** Keeps the delays, but not whose they are. */
+    void forgetNeighbours() {
+        latest.clear();
+        slowestNeighbour = null;
+    }
+
     /** By how much its last answer was late, or 0. */
     int latestMillis(Endpoint neighbour) {
         return timers.now() < latestUntil ? Objects.requireNonNullElse(latest.get(neighbour), 0) : 0;

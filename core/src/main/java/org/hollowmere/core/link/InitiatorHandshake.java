@@ -28,16 +28,32 @@ final class InitiatorHandshake {
     record Outcome(PacketKeys keys, boolean zeroRttAccepted) {}
 
     InitiatorHandshake(Crypto crypto, RandomGenerator random, NetworkTime time, Contact to) throws Malformed {
-        this(crypto, random, time.isSynchronised() ? to : to.withoutZeroRttKey(), ZeroRttReplayFilter.stamp(time));
+        this(crypto, random, time, to, false);
+    }
+
+    InitiatorHandshake(Crypto crypto, RandomGenerator random, NetworkTime time, Contact to, boolean unlisted)
+            throws Malformed {
+        this(
+                crypto,
+                random,
+                time.isSynchronised() ? to : to.withoutZeroRttKey(),
+                ZeroRttReplayFilter.stamp(time),
+                unlisted);
     }
 
     /** The timestamp is sent only if the contact has a 0-RTT key. */
     InitiatorHandshake(Crypto crypto, RandomGenerator random, Contact to, long stamp) throws Malformed {
+        this(crypto, random, to, stamp, false);
+    }
+
+    private InitiatorHandshake(Crypto crypto, RandomGenerator random, Contact to, long stamp, boolean unlisted)
+            throws Malformed {
         byte[] responder = crypto.agreementPublicOfRouter(to.id().reveal());
         ZeroRttKey responderZeroRttKey = to.zeroRttKey();
         aes = crypto.linkAes();
         var payload = new WireWriter()
                 .u32((responderZeroRttKey == null ? 0 : stamp)
+                        | (unlisted ? Packets.UNLISTED : 0)
                         | (aes == null ? 0 : Integer.toUnsignedLong(Packets.AES_OFFERED)))
                 .u32(responderZeroRttKey == null ? 0 : ZeroRttReplayFilter.name(responderZeroRttKey));
         secret = Bytes.random(random, Crypto.KEY);

@@ -9,6 +9,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the responder's end of a link from an initiation that the rate limiter has admitted. */
 final class Responder {
@@ -27,7 +28,9 @@ final class Responder {
         start = Noise.start(crypto, crypto.agreementPublic(staticSecret));
     }
 
-    LinkEnd answer(Endpoint from, byte[] initiation) throws Malformed {
+    /** Null, with nothing kept, if the dialler is unlisted and those are not admitted. */
+    @Nullable
+    LinkEnd answer(Endpoint from, byte[] initiation, boolean admitsUnlisted) throws Malformed {
         long now = context.timers().now();
         long id = Packets.id(initiation);
         byte[] message = Arrays.copyOfRange(initiation, Packets.ID_AT, Packets.MAC_AT);
@@ -35,9 +38,11 @@ final class Responder {
         Noise.Step first = start.read(staticSecret, message);
 
         int stamp = Bytes.i32(first.bytes(), 0);
+        boolean unlisted = (stamp & Packets.UNLISTED) != 0;
+        if (unlisted && !admitsUnlisted) return null;
         Aead aes = (stamp & Packets.AES_OFFERED) == 0 ? null : context.crypto().linkAes();
-        byte[] zeroRttSecret =
-                replayFilter.admit(id, stamp & ~Packets.AES_OFFERED, Bytes.i32(first.bytes(), Integer.BYTES), now);
+        byte[] zeroRttSecret = replayFilter.admit(
+                id, stamp & ~(Packets.AES_OFFERED | Packets.UNLISTED), Bytes.i32(first.bytes(), Integer.BYTES), now);
         byte[] zeroRttKey = zeroRttSecret == null
                 ? null
                 : first.next().zeroRttKey(context.crypto().agree(zeroRttSecret, theirs));
@@ -53,11 +58,13 @@ final class Responder {
                 .bytes(second.bytes())
                 .toBytes();
         var answering = new ResponderHandshake(initiation, response, zeroRttKey);
-        return new LinkEnd(
+        var link = new LinkEnd(
                 context,
                 id,
                 from,
                 null,
                 new HandshakeState(answering, second.next().split(false, now).withAes(aes)));
+        link.fromUnlisted = unlisted;
+        return link;
     }
 }

@@ -1,7 +1,6 @@
 package org.hollowmere.core.router;
 
 import org.hollowmere.core.backup.PeerBackups;
-import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.NetDb;
 import org.hollowmere.core.netdb.client.Disclosures;
 import org.hollowmere.core.tunnel.client.CircuitManager;
@@ -20,16 +19,6 @@ sealed interface Assembly permits RelayAssembly, ClientAssembly {
 
     Disclosures disclosures();
 
-    /** For {@link SavedPeers#traces}. */
-    default byte[] savedTraces() {
-        return new byte[0];
-    }
-
-    /** A packet leaves on a link that this router dialled. */
-    default void onSending(Endpoint dialled) {}
-
-    default void onClosed(Link link, boolean failed) {}
-
-    /** No link has accepted a packet from this endpoint. */
-    default void onStrayPacket(Endpoint from) {}
+    /** No link has accepted it. */
+    default void onStrayPacket(Endpoint from, byte[] packet, int length) {}
 }

@@ -2,7 +2,6 @@ package org.hollowmere.core.router;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hollowmere.core.backup.BackupSource;
 import org.hollowmere.core.link.Contact;
@@ -19,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param proxies null unless the router is unlisted
  */
 record BackupView(
-        NetDb netDb, CircuitManager circuits, @Nullable Proxies proxies, Predicate<Contact> mayBeReplica)
-        implements BackupSource {
+        NetDb netDb, CircuitManager circuits, @Nullable Proxies proxies) implements BackupSource {
     @Override
     public List<Link> guardLinks() {
         return circuits.guardLinks();
@@ -76,7 +74,7 @@ record BackupView(
 
     @Override
     public Exposure exposureTo(Contact relay) {
-        if (mayBeReplica.test(relay)) return Exposure.ADDRESS_AND_DESTINATIONS;
+        if (netDb.relays().keepsRecords(relay)) return Exposure.ADDRESS_AND_DESTINATIONS;
         if (circuits.firstGuards().stream().anyMatch(guard -> guard.id().equals(relay.id()))) return Exposure.NONE;
         boolean isFarEnd = circuits.mayBeFarEnd(relay) || circuits.wasFarEnd(relay);
         return isFarEnd ? Exposure.ADDRESS_AND_DESTINATIONS : Exposure.ADDRESS;

@@ -3,16 +3,14 @@ package org.hollowmere.core.router;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.hollowmere.core.backup.CardReferrals;
 import org.hollowmere.core.backup.PeerBackups;
 import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.NetDb;
 import org.hollowmere.core.netdb.client.Disclosures;
-import org.hollowmere.core.netdb.clock.NetworkClock;
 import org.hollowmere.core.netdb.membership.proxy.Proxies;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterProfile.Unlisted;
-import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.client.CircuitManager;
 import org.hollowmere.core.tunnel.path.PathPolicy;
 import org.hollowmere.core.tunnel.path.PathPolicy.GuardRule;
@@ -22,23 +20,16 @@ import org.jspecify.annotations.Nullable;
 /** An unlisted router. It asks through proxies, and keeps whoever has seen its address from its tunnels' far ends. */
 final class ClientAssembly implements Assembly {
     private final Unlisted profile;
-    private final NetworkClock clock;
     private final Proxies proxies;
     private final NetDb netDb;
     private final CircuitManager circuits;
-    private final AddressTraces traces;
-    private final AddressSeparation separation;
     private final @Nullable PeerBackups backups;
 
-    /** Null in a visitor's router, which deposits no backups, and is a new one at each start. */
-    private final @Nullable SavedTraces savedTraces;
+    /** Only for a visitor that has no saved guards. A server's backups do the same. */
+    private final @Nullable CardReferrals referrals;
 
-    /** Null unless it is a server that has no saved guards. */
-    private final @Nullable FormerNeighbours formerNeighbours;
-
-    ClientAssembly(LowerLayers lower, Unlisted profile, Witnesses witnesses, Runnable onPeersOutdated) {
+    ClientAssembly(LowerLayers lower, Unlisted profile, Witnesses witnesses) {
         this.profile = profile;
-        clock = lower.clock();
         int savedGuards = lower.saved().guards().sample().size();
         proxies = new Proxies(
                 lower.env(),
@@ -57,21 +48,17 @@ final class ClientAssembly implements Assembly {
         var exposure = new PathPolicy.Exposure(
                 proxies.exposedTo(), this::backupHolders, () -> bridges(lower, witnesses), errand);
         circuits = lower.newCircuits(netDb, guardRule(profile, savedGuards), exposure);
-        Timers timers = lower.env().timers();
-        traces = new AddressTraces(timers, lower.links());
-        savedTraces = profile.isVisitor() ? null : new SavedTraces(timers, traces, onPeersOutdated);
-        if (savedTraces != null) savedTraces.restore(lower.saved().traces(), clock.wallClock());
-        separation = new AddressSeparation(
-                timers, lower.links(), traces, this::onGivenRecord, netDb, circuits, proxies, errand != null);
-        backups = profile.isVisitor()
-                ? null
-                : lower.newBackups(new BackupView(netDb, circuits, proxies, separation::mayBeReplica));
+        lower.links().dialAsUnlisted(proxies::isClosedToUs);
+        backups = profile.isVisitor() ? null : lower.newBackups(new BackupView(netDb, circuits, proxies));
         if (backups != null) lower.start(backups);
-        backupHolders().forEach(traces::onLeftBehind);
-        formerNeighbours = backups == null || savedGuards > 0
-                ? null
-                : new FormerNeighbours(timers, netDb.floodfills(), traces::onLeftBehind);
-        circuits.onPathsChanged(this::onPathsChanged);
+        referrals = profile.isVisitor() && savedGuards == 0
+                ? new CardReferrals(
+                        lower.env(),
+                        lower.links(),
+                        new BackupView(netDb, circuits, proxies),
+                        lower.bootstrap(), proxies::drawnCards)
+                : null;
+        if (backups != null) circuits.onPathsChanged(backups::onPathsChanged);
     }
 
     @Override
@@ -90,39 +77,13 @@ final class ClientAssembly implements Assembly {
     }
 
     @Override
+    public void onStrayPacket(Endpoint from, byte[] packet, int length) {
+        if (referrals != null) referrals.onPacket(from, packet, length);
+    }
+
+    @Override
     public Disclosures disclosures() {
-        return separation;
-    }
-
-    @Override
-    public byte[] savedTraces() {
-        return savedTraces == null ? new byte[0] : savedTraces.save(clock.wallClock());
-    }
-
-    @Override
-    public void onSending(Endpoint dialled) {
-        if (savedTraces != null) savedTraces.onSending(dialled);
-    }
-
-    @Override
-    public void onClosed(Link link, boolean failed) {
-        traces.onClosed(link, failed);
-    }
-
-    @Override
-    public void onStrayPacket(Endpoint from) {
-        if (formerNeighbours != null) formerNeighbours.onStrayPacket(from);
-    }
-
-    private void onGivenRecord(Contact floodfill) {
-        circuits.onGivenRecord(floodfill);
-        if (savedTraces != null) savedTraces.onGivenRecord(floodfill);
-    }
-
-    private void onPathsChanged() {
-        if (formerNeighbours != null) formerNeighbours.identify();
-        if (backups != null) backups.onPathsChanged();
-        separation.onPathsChanged();
+        return floodfill -> proxies.exposedTo().contains(floodfill.withoutZeroRttKey());
     }
 
     /** With a route to none, its line may only be late. */
@@ -184,6 +145,11 @@ final class ClientAssembly implements Assembly {
         @Override
         public boolean wasFarEnd(Contact relay) {
             return circuits.wasFarEnd(relay);
+        }
+
+        @Override
+        public boolean keepsRecords(Contact relay) {
+            return netDb.relays().keepsRecords(relay);
         }
     }
 }

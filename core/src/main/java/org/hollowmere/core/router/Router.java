@@ -106,9 +106,6 @@ public interface Router {
     /** Guards and known routers, to be saved now and then and handed back at the next start. */
     byte[] savedPeers();
 
-    /** The listener is told when {@link #savedPeers} must be saved at once, and not only now and then. It must not block. */
-    void onPeersOutdated(Runnable listener);
-
     /** Whom a source's or a desk's router has lately shown its address, for the next router on this machine. */
     byte[] savedWitnesses();
 

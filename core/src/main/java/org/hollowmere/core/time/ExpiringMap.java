@@ -40,6 +40,11 @@ public final class ExpiringMap<K, V> {
         entries.remove(key);
     }
 
+    /** Also frees what has expired, which otherwise stays in memory until the map is next used. */
+    public void clear() {
+        entries.clear();
+    }
+
     public int size() {
         while (!entries.isEmpty() && entries.firstEntry().getValue().until <= timers.now()) entries.pollFirstEntry();
         return entries.size();

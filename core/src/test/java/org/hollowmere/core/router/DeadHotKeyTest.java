@@ -105,9 +105,9 @@ class DeadHotKeyTest {
         assertThat(allAsk(NO_VERSION).versions).hasSameSizeAs(readers);
     }
 
-    /** They do not ask their own guards, and must not take the next floodfill out for the sixth replica that denies it. */
+    /** A saved guard that keeps records is no longer used as one. */
     @Test
-    void norDoTheyDenyItToReadersWhoseGuardIsAnHonestReplica() {
+    void norDoTheyDenyItToReadersWhoseSavedGuardIsAnHonestReplica() {
         List<Machine> replicas = new ArrayList<>(replicas());
         replicas.sort(Comparator.comparing(replica -> !celebrity.tunnels().mayBeGateway(replica.contact())));
         Machine machine = network.relays.getLast();
@@ -117,12 +117,13 @@ class DeadHotKeyTest {
         network.run(5_000);
 
         assertThat(readers)
-                .anyMatch(reader -> reader.tunnels().outbound().stream()
+                .noneMatch(reader -> reader.tunnels().outbound().stream()
                         .anyMatch(out -> out.hasGuard(replicas.getLast().contact())));
 
-        // Only three replicas tell the truth, and the two that may be asked are a second late.
+        // Only three replicas tell the truth, and two of them are a second late. The third is dead.
         network.floodfills.forEach(floodfill -> floodfill.deniesRecords = true);
         replicas.subList(5, 8).forEach(honest -> honest.deniesRecords = false);
+        network.evict(replicas.getLast().endpoint);
         List<Machine> late = replicas.subList(5, 7);
         late.forEach(replica -> network.evict(replica.endpoint));
         var answers = new Answers();

@@ -18,7 +18,7 @@ class HotKeyLoadTest {
     private static final int READERS = 36;
     private static final int ROUNDS = 30;
 
-    private final VirtualNetwork network = new VirtualNetwork(50, 12);
+    private final VirtualNetwork network = new VirtualNetwork(80, 12);
 
     private static final class Found implements Resolver.Answer {
         int count;
@@ -35,7 +35,7 @@ class HotKeyLoadTest {
     }
 
     @Test
-    void noFloodfillServesOverTwiceItsShareOfAPopularAddress() {
+    void noKeeperServesOverTwiceItsShareOfAPopularAddress() {
         List<App> readers = IntStream.range(0, READERS)
                 .mapToObj(i -> network.relays.get(ADDRESSES + i % 9).hostUnpublished())
                 .toList();
@@ -64,7 +64,7 @@ class HotKeyLoadTest {
     }
 
     private long[] requests() {
-        return network.floodfills.stream()
+        return network.keepers().stream()
                 .mapToLong(machine -> machine.router().status().counters().getOrDefault("floodfill_lookups", 0L))
                 .toArray();
     }

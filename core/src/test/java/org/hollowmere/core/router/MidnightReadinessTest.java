@@ -27,7 +27,7 @@ class MidnightReadinessTest {
                 address.reveal(), DailyKeys.of(network.crypto, address, today).blindingFactor()));
         network.run(midnight - 50_000 - network.wallClock());
         Machine owner = network.relays.getFirst();
-        for (RouterInfo replica : owner.netDb().floodfills().closest(key.revealPrefix(), 16))
+        for (RouterInfo replica : owner.netDb().floodfills().replicas(key.revealPrefix(), 16))
             network.evict(replica.contact().endpoint());
         owner.host(keys);
 

@@ -53,8 +53,8 @@ class NeighboursTest {
             HostedDestinations.class,
             AssembledRouter.class);
 
-    private final VirtualNetwork network = new VirtualNetwork(14, 14);
-    private final Machine shared = network.floodfills.getFirst();
+    private final VirtualNetwork network = new VirtualNetwork(36, 14);
+    private final Machine shared = network.keepers().getFirst();
     private final App first = shared.host();
     private final App second = shared.host();
     private final App prober = network.relays.getLast().host();

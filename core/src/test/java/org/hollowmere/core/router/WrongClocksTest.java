@@ -104,8 +104,9 @@ class WrongClocksTest {
     @Test
     void aCardThatPassesOnOnlyLiarsAnswersDoesNotMakeThemAMajority() {
         var network = new VirtualNetwork(15, 0);
-        List<Machine> liars = network.floodfills.subList(0, 6);
-        List<Machine> honest = network.floodfills.subList(6, 15);
+        List<Machine> lowestFirst = network.floodfillsByPosition(); // Both cards must take its links.
+        List<Machine> liars = lowestFirst.subList(0, 6);
+        List<Machine> honest = lowestFirst.subList(6, 15);
         Machine card = liars.getFirst();
         Machine victim =
                 network.join(List.of(card.introduction(), honest.getFirst().introduction()));

@@ -128,6 +128,22 @@ public final class VirtualNetwork {
                 .toList();
     }
 
+    /** The floodfills that keep records, as the first one sees it, the lowest first. */
+    public List<Machine> keepers() {
+        return floodfillsByPosition().stream()
+                .filter(floodfill -> floodfills.getFirst().netDb().floodfills().keepsRecords(floodfill.endpoint))
+                .toList();
+    }
+
+    /** The cards of the other floodfills, which take links from unlisted routers. */
+    public List<RouterInfo> openCards() {
+        List<Machine> keepers = keepers();
+        return floodfills.stream()
+                .filter(floodfill -> !keepers.contains(floodfill))
+                .map(Machine::introduction)
+                .toList();
+    }
+
     /** An address in a /16 that nobody has used. */
     public Endpoint newSubnet() {
         return Endpoint.ipv4((0x2000 + subnets++) << 16 | 1, 7117);

@@ -30,7 +30,7 @@ public final class Findings {
 
     private final Map<String, Long> excused = new TreeMap<>();
 
-    /** The cases that a check let pass or left out, by its name and the excuse, as in {@code linkage_own_restart}. */
+    /** The cases that a check let pass or left out, by its name and the excuse. */
     public synchronized Map<String, Long> excused() {
         return new TreeMap<>(excused);
     }

@@ -149,6 +149,7 @@ final class LookupFigures {
         return leases;
     }
 
+    /** A promoted floodfill counts in the minutes in which it was asked. */
     private @Nullable Double busiestFloodfill(ObjectNode report) {
         Table routers = checker.network().of(Kind.ROUTER);
         Table work = checker.network().of(Kind.WORK);
@@ -157,7 +158,7 @@ final class LookupFigures {
         long[] total = new long[minutes];
         double[] floodfillsUp = new double[minutes];
         for (int row = 0; row < routers.size(); row++) {
-            if (!routers.is(row, Kind.ROUTER.column("floodfill"))) continue;
+            boolean configured = routers.is(row, Kind.ROUTER.column("floodfill"));
             int floodfill = routers.who(row);
             var requests = new Series(duration);
             for (int i = work.start(floodfill), last = work.start(floodfill + 1); i < last; i++) {
@@ -166,7 +167,8 @@ final class LookupFigures {
             for (int minute = 0; minute < minutes; minute++) {
                 most[minute] = Math.max(most[minute], requests.inMinute(minute));
                 total[minute] += requests.inMinute(minute);
-                if (timeline.isUp(floodfill, minute * 60_000L + 30_000)) floodfillsUp[minute]++;
+                boolean serves = configured || requests.inMinute(minute) > 0;
+                if (serves && timeline.isUp(floodfill, minute * 60_000L + 30_000)) floodfillsUp[minute]++;
             }
         }
         ArrayNode byMinute = report.withObject("/series").putArray("busiest_floodfill_over_mean_by_minute");

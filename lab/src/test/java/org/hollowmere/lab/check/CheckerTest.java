@@ -152,30 +152,18 @@ class CheckerTest {
     }
 
     @Test
-    void theOwnersRestartExcusesALinkAndTheReportSaysSo() throws IOException {
+    void catchesAPairAtItsOwnersRestartAndCountsItOnce() throws IOException {
         restart(1, 105_000);
         history.probed(110_000, 1);
         history.paired(105_100, 2, 1, Kind.Trace.LINK, false);
         history.paired(160_000, 2, 1, Kind.Trace.LINK, false);
+        history.paired(106_000, 4, 1, Kind.Trace.PEER_BACKUP, false);
 
-        JsonNode report = run.report();
-        assertThat(report.get("stories")).isEmpty();
-        assertThat(report.get("excused")).hasToString("{\"linkage_own_restart\":1}");
+        assertStories("linkage", "At 105.100 s, router 2 held", "router 4 held");
     }
 
     @Test
-    void butNeitherABackupNorAPairThatOutlastsTheOldRecord() throws IOException {
-        restart(1, 105_000);
-        history.probed(110_000, 1);
-        history.paired(106_000, 2, 1, Kind.Trace.PEER_BACKUP, false);
-        history.paired(106_000, 4, 1, Kind.Trace.LINK, false);
-        history.paired(160_001, 4, 1, Kind.Trace.LINK, false);
-
-        assertStories("linkage", "router 2 held", "At 160.001 s, router 4 held");
-    }
-
-    @Test
-    void nothingExcusesARecordThatIsGivenToARelayWithItsRoutersAddress() throws IOException {
+    void catchesARecordThatIsGivenToARelayWithItsRoutersAddress() throws IOException {
         history.killed(100_000, 3);
         history.paired(101_000, 4, 1, Kind.Trace.LINK, true);
 

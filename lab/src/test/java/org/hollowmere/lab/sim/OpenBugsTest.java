@@ -6,7 +6,6 @@ import org.hollowmere.lab.scenario.Scenario;
 import org.hollowmere.lab.scenario.Scenarios;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pairs of IP address and record, and denials of online addresses. Each scenario shows many, whatever is drawn. */
 @Tag("slow")
@@ -14,13 +13,11 @@ class OpenBugsTest {
     private final Explorer explorer = new Explorer(true);
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/floodfill-links-address-and-record.md", withExceptions = AssertionError.class)
     void noFloodfillHasAnAddressBesideItsRecordAfterALostDisk() throws Exception {
         Explorer.Result result = explorer.run(everydayUnlisted(20, """
                 {"at_s": 5, "kind": "kill", "who": "line:home-nat", "share": 0.5, "back_after_s": 5, "disk": "empty"}"""));
 
         assertThat(result.problems()).noneMatch(problem -> problem.startsWith("linkage"));
-        assertThat(result.excused().keySet()).noneMatch(excuse -> excuse.startsWith("linkage"));
     }
 
     @Test

@@ -101,8 +101,8 @@ final class AliasLookup {
         today = day;
         var slot = AliasSlot.of(env.crypto(), alias, day);
         long position = slot.revealPrefix();
-        List<RouterInfo> replicas = tunnelRpc.nearestForLookup(
-                table, position, rounds == 0 ? Replication.REPLICAS : AliasPublisher.MAX_REPLICAS);
+        List<RouterInfo> replicas =
+                table.replicas(position, rounds == 0 ? Replication.REPLICAS : AliasPublisher.MAX_REPLICAS);
         nearest = replicas.subList(0, Math.min(Replication.REPLICAS, replicas.size()));
         long timeout = 0;
         for (int i = 0; i < replicas.size(); i++) {

@@ -178,7 +178,7 @@ final class AliasPublisher {
 
         void storeWhereMissing() {
             int wanted = Replication.REPLICAS + Math.clamp(unanswered, 0, MAX_REPLICAS - Replication.REPLICAS);
-            replicas = tunnelRpc.nearest(table, slot.revealPrefix(), wanted);
+            replicas = table.replicas(slot.revealPrefix(), wanted);
             holders.keySet().retainAll(replicas.stream().map(RouterInfo::id).toList());
             unanswered = replicas.size() - holders.size();
             var conflicts = new PathConflicts();

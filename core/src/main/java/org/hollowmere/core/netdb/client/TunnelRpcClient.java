@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.CongestionWindow;
 import org.hollowmere.core.link.Contact;
@@ -13,6 +12,7 @@ import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.NetDbReply;
 import org.hollowmere.core.netdb.record.NetDbRequest;
 import org.hollowmere.core.netdb.record.Parts;
+import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.netdb.record.RequestEnvelope;
 import org.hollowmere.core.netdb.record.ReturnAddress;
 import org.hollowmere.core.netdb.record.RouterInfo;
@@ -83,26 +83,6 @@ public final class TunnelRpcClient {
         return true;
     }
 
-    /** The floodfills that should hold the data for a position, in order of preference. */
-    List<RouterInfo> nearest(FloodfillTable table, long position, int count) {
-        return ReplicaOrder.of(
-                table,
-                position,
-                count,
-                floodfill -> isPassedOver(floodfill) || disclosures.hasAddress(floodfill),
-                this::isUsedByAll);
-    }
-
-    /**
-     * The floodfills that other publishers choose. This includes those that have our address, and in a large table our
-     * own guards, although they must not be asked. Their substitutes would hold nothing, and those honest NOT_FOUND
-     * replies would count towards the quorum.
-     */
-    List<RouterInfo> nearestForLookup(FloodfillTable table, long position, int count) {
-        Predicate<Contact> skipped = ReplicaOrder.isLarge(table) ? tunnels::mayBeGuard : this::isPassedOver;
-        return ReplicaOrder.of(table, position, count, skipped, this::isUsedByAll);
-    }
-
     /**
      * Chooses tunnels for a request. Successive values of {@code turn} rotate through them, fastest first, and an
      * impaired tunnel is the last resort. Null if no pair may carry the request to all of these floodfills, given the
@@ -113,12 +93,10 @@ public final class TunnelRpcClient {
         return choosePair(conflicts, turn, turn + turn / 2, routerInfos);
     }
 
-    /** Every request that has a key comes this way, so that none goes to a floodfill which has our IP address. */
     @Nullable
     TunnelPair choosePair(PathConflicts conflicts, int turn, int inboundTurn, RouterInfo... routerInfos) {
         List<Contact> floodfills =
                 Arrays.stream(routerInfos).map(RouterInfo::contact).toList();
-        if (floodfills.stream().anyMatch(disclosures::hasAddress)) return null;
         return pairFor(floodfills, conflicts, turn, inboundTurn);
     }
 
@@ -210,18 +188,9 @@ public final class TunnelRpcClient {
         return tunnel.window(Lane.LOOKUPS).hasRoom();
     }
 
-    /**
-     * Whether it lately timed out, is a card, or is not given the records of unlisted routers. Among queues the last is
-     * asked like any other, since the few far ends could not answer for all.
-     */
+    /** Whether it lately timed out, or is a card. */
     boolean isLastResort(RouterInfo floodfill) {
-        return silent.has(floodfill.id().revealPrefix())
-                || isCard(floodfill)
-                || (mayBeHolder(floodfill) && !isCrowded());
-    }
-
-    boolean mayBeHolder(RouterInfo floodfill) {
-        return tunnels.mayBeHolder(floodfill.contact());
+        return silent.has(floodfill.id().revealPrefix()) || isCard(floodfill);
     }
 
     /** A card has seen this router start, and could match that with a lookup. */
@@ -230,14 +199,13 @@ public final class TunnelRpcClient {
     }
 
     boolean mayShowLookupTo(RouterInfo floodfill) {
-        return !tunnels.couldUnmask(floodfill.contact()) && !isPassedOver(floodfill.contact());
+        return !tunnels.couldUnmask(floodfill.contact());
     }
 
     /** Whether there are floodfills that hold records, and all of them {@linkplain Tunnels#couldUnmask could unmask} us. */
     public boolean mustAvoidEveryReplica(FloodfillTable table) {
-        List<Contact> replicas = table.closest(0, table.subnetCount()).stream()
+        List<Contact> replicas = table.replicas(0, Replication.FARTHEST).stream()
                 .map(RouterInfo::contact)
-                .filter(floodfill -> !tunnels.mayBeGuard(floodfill))
                 .toList();
         return !replicas.isEmpty() && replicas.stream().allMatch(tunnels::couldUnmask);
     }
@@ -276,7 +244,6 @@ public final class TunnelRpcClient {
 
     /** Only lookups need 0-RTT, and the key for it would take room in the cell. */
     void post(TunnelPair pair, RouterInfo floodfill, List<byte[]> datagrams, TraceTag traceTag) {
-        if (traceTag.purpose() != TraceTag.Purpose.DIRECTORY) disclosures.onGivenRecord(floodfill.contact());
         post(pair, floodfill.contact().withoutZeroRttKey(), datagrams, traceTag);
     }
 
@@ -293,17 +260,6 @@ public final class TunnelRpcClient {
         } catch (Malformed _) {
             return null;
         }
-    }
-
-    /** Also checks our current guards, because a guard that later becomes a floodfill remains a guard. */
-    private boolean isPassedOver(Contact floodfill) {
-        return tunnels.mayBeGuard(floodfill)
-                || (disclosures.sparesHolders() && tunnels.mayBeHolder(floodfill))
-                || tunnels.outbound().stream().anyMatch(out -> out.hasGuard(floodfill));
-    }
-
-    private boolean isUsedByAll(Contact floodfill) {
-        return tunnels.mayBeGateway(floodfill) && !tunnels.mayBeHolder(floodfill);
     }
 
     private static <T extends Tunnel> @Nullable T pick(

@@ -99,6 +99,6 @@ final class NegativeCache {
     }
 
     private List<RouterInfo> replicas(BlindedKey key) {
-        return table.closest(key.revealPrefix(), Replication.REPLICAS);
+        return table.replicas(key.revealPrefix(), Replication.REPLICAS);
     }
 }

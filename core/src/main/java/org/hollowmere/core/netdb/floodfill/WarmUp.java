@@ -40,10 +40,6 @@ final class WarmUp {
         returnedWarmAt = env.now() + Replication.SETTLING_MILLIS;
     }
 
-    boolean isServing() {
-        return servingWarmAt != Timers.NEVER;
-    }
-
     boolean isWarm() {
         return env.now() >= Math.max(servingWarmAt, returnedWarmAt) && !isAbsent();
     }

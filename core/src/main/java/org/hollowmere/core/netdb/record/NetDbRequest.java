@@ -74,6 +74,14 @@ public sealed interface NetDbRequest {
         };
     }
 
+    @Nullable
+    ReturnAddress replyTo();
+
+    /** Whether it says anything of a destination, so that only a floodfill that keeps records may act on it. */
+    default boolean namesKey() {
+        return !(this instanceof FindRelays || this instanceof FindNetworkFile);
+    }
+
     /** The lease record that it stores or renews, if it does. */
     default @Nullable RecordKey published() {
         return switch (this) {

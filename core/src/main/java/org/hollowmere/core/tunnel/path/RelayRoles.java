@@ -8,9 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
@@ -51,8 +49,8 @@ public final class RelayRoles {
 
     private static final int MIN_TO_DRAW_FROM = 3;
 
-    /** With fewer floodfills among the far ends, those below are needed for records. */
-    private static final int FEWEST_REPLICAS = 2;
+    /** With this many floodfills on each side of the usual bound, that is the bound of records too. */
+    private static final int ENOUGH_ON_A_SIDE = 8;
 
     /** Each role carries a third of all hops, and needs at least half of that share of the capacity. */
     private static final double MIN_CAPACITY_SHARE = 1.0 / Onion.HOPS / 2;
@@ -85,12 +83,6 @@ public final class RelayRoles {
 
     /** True among four or five subnets, where one relay at home may otherwise have to be on every path. */
     private boolean farEndsAreLastMiddles;
-
-    /** Empty while the bounds are the usual ones: a network that large has guards enough without its floodfills. */
-    private Set<RouterId> possibleGuards = Set.of();
-
-    /** 0, unless there are too few relays that are no floodfills to hold backups. */
-    private long holdersBelow;
 
     /** {@code expectedBack} is {@link PathPolicy.Errand#known}, or null in a router that is no errand. */
     RelayRoles(Internet internet, Reputation reputation, @Nullable Collection<Contact> expectedBack) {
@@ -136,6 +128,25 @@ public final class RelayRoles {
                 || position(relay.endpoint(), internet) < halfwayAmong(Arrays.copyOf(all, all.length - 1));
     }
 
+    /**
+     * The lowest position that keeps records, given those of the floodfills' subnets in any order. It is that of the far
+     * ends, which no unlisted router needs to dial. Few floodfills may be all the relays there are, so then it moves until
+     * the highest third are above it, and the rest below.
+     */
+    public static long boundOfRecords(long[] floodfills) {
+        int above = Math.min(Math.ceilDiv(floodfills.length, 3), ENOUGH_ON_A_SIDE);
+        int below = Math.min(floodfills.length - above, ENOUGH_ON_A_SIDE);
+        if (below == 0) return 0;
+        long high = Arrays.stream(floodfills).filter(RelayRoles::isUsualFarEnd).count();
+        if (high >= above && floodfills.length - high >= below) return USUAL_BOUND; // Spares a large table the sort.
+        return boundLeaving(Arrays.stream(floodfills).sorted().toArray(), below, above);
+    }
+
+    /** Whether a relay at this {@linkplain #positionAt position} is a far end in every large network. */
+    public static boolean isUsualFarEnd(long position) {
+        return position >= USUAL_BOUND;
+    }
+
     /** Places the bounds among the relays that are listed now. */
     public void update(RelayList relays) {
         var capacities = new TreeMap<Long, Long>();
@@ -170,12 +181,6 @@ public final class RelayRoles {
             midpointIfAllReturn = guardsBelow > halfway ? midpoint : Math.min(halfwayAmong(listed), ofAll);
         }
         assert guardsBelow <= farEndsFrom : "no relay may be both a guard and a far end";
-        possibleGuards = areUsual()
-                ? Set.of()
-                : guardsAmong(relays).stream()
-                        .map(relay -> relay.contact().id())
-                        .collect(Collectors.toUnmodifiableSet());
-        holdersBelow = !areUsual() && relays.isProvisional() && haveEnoughReplicas(working, relays) ? farEndsFrom : 0;
     }
 
     /** Whether the network is so large that every router has the same bounds, whichever relays it knows. */
@@ -226,31 +231,17 @@ public final class RelayRoles {
 
     /** The relays that new guards are drawn from: those that the list prefers, unless too few of them work. */
     List<RelayList.Entry> guardsAmong(RelayList relays) {
-        List<RelayList.Entry> preferred = inRole(relays.guardCandidates(), Role.GUARD);
+        List<RelayList.Entry> preferred = guardsIn(relays.guardCandidates(), relays);
         long working = subnetsOf(preferred.stream()
                 .filter(relay -> !reputation.seemsDead(relay.contact().id()))
                 .toList());
-        return working >= MIN_TO_DRAW_FROM ? preferred : inRole(relays.lastResortGuards(), Role.GUARD);
+        return working >= MIN_TO_DRAW_FROM ? preferred : guardsIn(relays.lastResortGuards(), relays);
     }
 
-    /** Whether this floodfill could be drawn as a guard. It says nothing about whether it has been. */
-    public boolean mayBeGuard(Contact floodfill) {
-        return possibleGuards.contains(floodfill.id());
-    }
-
-    /**
-     * Whether a floodfill here is left free to hold unlisted routers' backups, and so is not given their records. It is
-     * then no far end, so that two thirds of the relays can be holders, and one of them outlives any half.
-     */
-    public boolean mayBeHolder(Contact floodfill) {
-        return holdersBelow > 0 && position(floodfill) < holdersBelow;
-    }
-
-    private boolean haveEnoughReplicas(List<RelayList.Entry> working, RelayList relays) {
-        return subnetsOf(inRole(working, Role.FAR_END).stream()
-                        .filter(relay -> relays.sharesSubnetWithFloodfill(relay.contact()))
-                        .toList())
-                >= FEWEST_REPLICAS;
+    private List<RelayList.Entry> guardsIn(List<RelayList.Entry> some, RelayList relays) {
+        return inRole(some, Role.GUARD).stream()
+                .filter(relay -> !relays.keepsRecords(relay.contact()))
+                .toList();
     }
 
     /** Whether a list has enough of each role to draw paths from. */

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class RenewalTest {
-    private final VirtualNetwork network = new VirtualNetwork(Replication.REPLICAS, 40);
+    private final VirtualNetwork network = new VirtualNetwork(22, 40);
     private final App owner = network.relays.getFirst().host();
 
     @Test

@@ -25,8 +25,8 @@ class ForwardedLookupsTest {
     private static final int LOOKUPS = 200;
 
     private final VirtualNetwork network = new VirtualNetwork(4, 8);
-    private final Machine cacheNode = network.floodfills.get(0);
-    private final Machine replica = network.floodfills.get(1);
+    private final Machine cacheNode = network.keepers().get(0);
+    private final Machine replica = network.keepers().get(1);
     private final LyingFloodfill endpoint = new LyingFloodfill(network, network.newSubnet());
     private final Set<Long> answered = new HashSet<>();
     private final Intruder gateway = new Intruder(network) {

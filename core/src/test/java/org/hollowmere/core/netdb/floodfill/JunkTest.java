@@ -28,10 +28,10 @@ class JunkTest {
 
     @Test
     void aNewDestinationIsFoundThoughEveryFloodfillIsFull() throws Malformed, Refused {
-        var network = new VirtualNetwork(2, 12);
+        var network = new VirtualNetwork(6, 12);
         var liar = new LyingFloodfill(network, network.newSubnet());
         List<Contact> floodfills =
-                network.floodfills.stream().map(Machine::contact).toList();
+                network.keepers().stream().map(Machine::contact).toList();
         for (int step = 0; step < 240; step++) {
             for (int i = 0; i < 50; i++) {
                 var store = new NetDbRequest.Store(liar.junk(LEASE_SET), null);
@@ -40,7 +40,7 @@ class JunkTest {
             network.run(25);
         }
         network.run(500);
-        assertThat(network.floodfills)
+        assertThat(network.keepers())
                 .allMatch(floodfill -> floodfill.router().status().storedRecords() == 8_192);
 
         long start = network.now();

@@ -34,7 +34,7 @@ class NegativeCacheTest {
     private final NegativeCache negativeCache = new NegativeCache(cacheNode.env, cacheNode.links, table);
 
     NegativeCacheTest() {
-        while (table.size() < Replication.REPLICAS)
+        while (table.keeperSubnetCount() < Replication.REPLICAS)
             table.put(new LyingFloodfill(network, network.newSubnet()).routerInfo);
     }
 
@@ -60,7 +60,7 @@ class NegativeCacheTest {
     @Test
     void mostReplicasAreBelievedUntilAnyPushesTheRecord() {
         var key = new BlindedKey(cacheNode.env.randomKey());
-        List<Link> replicas = table.all().stream()
+        List<Link> replicas = table.replicas(key.revealPrefix(), Replication.REPLICAS).stream()
                 .map(replica -> requireNonNull(cacheNode.links.dialPrompted(replica.contact())))
                 .toList();
         negativeCache.onQuiet(replicas.getFirst(), key, true);

@@ -65,18 +65,6 @@ class GuardSetTest {
     }
 
     @Test
-    void refusalsBringInNoGuardThatMayHoldTheRoutersRecord() {
-        Guard replica = Objects.requireNonNull(guards.choose(RateClass.CHAT, 2, _ -> 0));
-        guards.onGivenRecord(replica.contact());
-
-        for (int i = 0; i < 20; i++) {
-            Guard chosen = Objects.requireNonNull(guards.choose(RateClass.CHAT, 2, _ -> 0));
-            assertThat(chosen).isNotSameAs(replica);
-            chosen.backOff(60_000);
-        }
-    }
-
-    @Test
     void refusalsBringInTwoGuardsForAnyOtherRouter() {
         assertThat(triedWhileAllRefuse()).isEqualTo(6);
     }

@@ -9,6 +9,7 @@ import org.hollowmere.core.netdb.membership.MembershipSync;
 import org.hollowmere.core.netdb.membership.self.LocalRouterInfo;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.wire.Bytes;
 
 /**
@@ -16,7 +17,10 @@ import org.hollowmere.core.wire.Bytes;
  * {@link #WANTED} are known, each relay promotes itself with the probability that would just fill the gap, so a large
  * network does not promote all of its relays at once.
  *
- * <p>A large network needs a floodfill in a tenth of its subnets. Which those are is decided by a fixed <i>lot</i>, so the
+ * <p>Only {@linkplain FloodfillTable keepers} hold records, so as many of those are wanted too. Only a <i>high</i> relay, which
+ * is a far end in any large network, is promoted for that.
+ *
+ * <p>A large network needs a keeper in a tenth of its subnets. Which those are is decided by a fixed <i>lot</i>, so the
  * rule cannot overshoot, however late a relay learns of the others, and whatever the lists claim.
  *
  * <p>In a surplus only the lowest in rank step down, so that no shortage results. They do so at random times, so that
@@ -24,7 +28,7 @@ import org.hollowmere.core.wire.Bytes;
  */
 public final class FloodfillPromotion {
     /**
-     * Leaves a record its eight replicas when a third of the floodfills fail. In a smaller network every relay is
+     * Leaves a record its eight replicas when a third of the keepers fail. In a smaller network every relay is
      * promoted.
      */
     public static final int WANTED = FloodfillTable.SMALL / 2;
@@ -53,10 +57,12 @@ public final class FloodfillPromotion {
     /** When a network starts, its relays become reachable together, and must be listed before they can be counted. */
     private static final long FIRST_DRAW_AFTER_MILLIS = 6_000;
 
-    /** With 22,000 relays, that leaves each floodfill a fifteenth full at 150,000 addresses. */
+    /** With 22,000 relays, that leaves each keeper a fifteenth full at 150,000 addresses. */
     private static final double SHARE_OF_SUBNETS = 0.1;
     /** Hysteresis, since the size of the network is only estimated. */
     private static final double SHARE_TO_STAY = 0.15;
+    /** One subnet in so many is high. */
+    private static final int SUBNETS_PER_HIGH = 3;
     /** A relay with less is promoted only in a shortage. */
     private static final int MIN_KBIT_FOR_LOT = 2_000;
 
@@ -99,7 +105,8 @@ public final class FloodfillPromotion {
             nextDecisionAt = env.now() + MIN_TERM_MILLIS;
             localInfo.setPromoted(true);
         } else if (isCandidate(own)) {
-            boolean drawn = env.random().nextLong(otherCandidates() + 1) < shortage(table, relays.countedSubnets());
+            boolean drawn = isDrawn(shortage(table, relays.countedSubnets()), _ -> true)
+                    || (isHigh(own) && isDrawn(shortageOfKeepers(), this::isHigh));
             nextDecisionAt = env.now() + (drawn ? MIN_TERM_MILLIS : DRAW_INTERVAL_MILLIS);
             if (drawn) localInfo.setPromoted(true);
         }
@@ -142,8 +149,26 @@ public final class FloodfillPromotion {
         return floodfill.policy() == FloodfillPolicy.ALWAYS;
     }
 
+    private boolean isHigh(RouterInfo relay) {
+        return RelayRoles.isUsualFarEnd(RelayRoles.positionAt(table.subnet(relay)));
+    }
+
+    private boolean isKeeper(RouterInfo floodfill) {
+        return table.keepsRecords(floodfill.contact().endpoint());
+    }
+
+    private int shortageOfKeepers() {
+        if (table.keeperSubnetCount() >= Math.max(WANTED, table.size() / MAX_LOAD_OVER_MEAN)) return 0;
+        return wanted(table, relays.countedSubnets()) - strength(table, this::isKeeper);
+    }
+
     private boolean isCandidate(RouterInfo own) {
-        return isShort(table, relays) && table.members(table.position(own)).isEmpty();
+        return table.members(table.position(own)).isEmpty()
+                && (isShort(table, relays) || (isHigh(own) && shortageOfKeepers() > 0));
+    }
+
+    private boolean isDrawn(int shortage, Predicate<RouterInfo> among) {
+        return shortage > 0 && env.random().nextLong(otherCandidates(among) + 1) < shortage;
     }
 
     private boolean isDrawnByLot(RouterInfo own) {
@@ -152,20 +177,21 @@ public final class FloodfillPromotion {
                 && hasLotWithin(SHARE_OF_SUBNETS, own);
     }
 
-    /** Whether its subnet is among those that must be added to the configured floodfills to make up this share. */
+    /** Whether its subnet is among those that must be added to the configured keepers to make up this share. */
     private boolean hasLotWithin(double share, RouterInfo own) {
-        double lot = (Bytes.scatter(table.subnet(own)) >>> 11) * 0x1p-53;
-        if (lot >= share || relays.isThin()) return false;
+        double lot = (Bytes.scatter(table.subnet(own)) >>> 11) * 0x1p-53 / SUBNETS_PER_HIGH;
+        if (lot >= share || !isHigh(own) || relays.isThin()) return false;
         long configured = table.all().stream()
-                .filter(FloodfillPromotion::isByChoice)
+                .filter(floodfill -> isByChoice(floodfill) && isHigh(floodfill))
                 .mapToLong(table::subnet)
                 .distinct()
                 .count();
         return lot < share - configured / relays.estimatedSubnets();
     }
 
-    private long otherCandidates() {
+    private long otherCandidates(Predicate<RouterInfo> among) {
         return relays.listed().stream()
+                .filter(among)
                 .filter(relay -> !relay.isFloodfill()
                         && table.members(table.position(relay)).isEmpty())
                 .map(table::position)
@@ -177,11 +203,16 @@ public final class FloodfillPromotion {
      * A floodfill with a full answer's worth of registrations is in a large network, and is needed whatever its rank.
      */
     private boolean isSurplus(RouterInfo own) {
+        if (registrations.subnetCount() >= MembershipSync.MAX_RELAYS) return false;
+        if (!isHigh(own)) return isOutranked(own, _ -> true);
+        return isOutranked(own, this::isHigh) && strength(table, this::isKeeper) > WANTED;
+    }
+
+    private boolean isOutranked(RouterInfo own, Predicate<RouterInfo> among) {
         long position = table.position(own);
-        int outranking = strength(table, other -> isByChoice(other) || table.position(other) < position);
+        int outranking = strength(table, among.and(other -> isByChoice(other) || table.position(other) < position));
         // Hysteresis: promotion overshoots, and a small surplus costs less than moving records.
-        return registrations.subnetCount() < MembershipSync.MAX_RELAYS
-                && (strength(table, FloodfillPromotion::isByChoice) >= WANTED
-                        || outranking >= 2 * wanted(table, relays.countedSubnets()) - 1);
+        return strength(table, among.and(FloodfillPromotion::isByChoice)) >= WANTED
+                || outranking >= 2 * wanted(table, relays.countedSubnets()) - 1;
     }
 }

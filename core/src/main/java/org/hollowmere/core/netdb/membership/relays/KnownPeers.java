@@ -117,13 +117,16 @@ public final class KnownPeers {
      * all the same story. But not if that would leave the last word to a few others, who may be hostile.
      */
     public List<Contact> witnesses(int count) {
-        Set<Long> known = introducers.stream()
-                .map(peer -> table.subnet(peer.endpoint()))
-                .filter(subnet -> !table.members(subnet).isEmpty())
-                .collect(Collectors.toSet());
         var order = new ArrayList<>(floodfills(count));
-        if (2 * known.size() <= table.subnetCount())
-            order.sort(Comparator.comparing(witness -> known.contains(table.subnet(witness.endpoint()))));
+        // A restored list may name most floodfills, and the cards must still come last.
+        for (List<Contact> peers : List.of(introducers, atStart)) {
+            Set<Long> known = peers.stream()
+                    .map(peer -> table.subnet(peer.endpoint()))
+                    .filter(subnet -> !table.members(subnet).isEmpty())
+                    .collect(Collectors.toSet());
+            if (2 * known.size() <= table.subnetCount())
+                order.sort(Comparator.comparing(witness -> known.contains(table.subnet(witness.endpoint()))));
+        }
         return order;
     }
 

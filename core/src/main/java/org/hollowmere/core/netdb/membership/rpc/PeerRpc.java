@@ -165,10 +165,6 @@ public class PeerRpc {
         }
     }
 
-    public boolean hasOpenCalls(Link link) {
-        return open.values().stream().anyMatch(call -> call.link == link);
-    }
-
     public void onClosed(Link link) {
         if (open.isEmpty()) return;
         for (long id : List.copyOf(open.keySet())) {

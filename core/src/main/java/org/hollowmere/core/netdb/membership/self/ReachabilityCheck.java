@@ -9,6 +9,7 @@ import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 
@@ -36,9 +37,15 @@ public final class ReachabilityCheck {
     /** Time enough for a dial-back, and for each of two ports to be tried twice before the verdict. */
     private static final long SILENT_AFTER_MILLIS = 8_000;
 
+    /**
+     * Some whom we answer are unlisted routers, so this has only a byte to tell a subnet's endpoints apart. A dial-back that
+     * is taken for one of them is merely ignored.
+     */
+    private record Contacted(long subnet, byte tag) {}
+
     private final Timers timers;
     private final Internet internet;
-    private final ExpiringMap<Endpoint, Boolean> contacted;
+    private final ExpiringMap<Contacted, Boolean> contacted;
     private final ExpiringMap<Long, Boolean> tokens;
     /** Each request shows our address to two more routers. */
     private final TokenBucket requests;
@@ -73,7 +80,11 @@ public final class ReachabilityCheck {
     }
 
     public void onSending(Endpoint to) {
-        if (tracking) contacted.put(to, true);
+        if (tracking) contacted.put(blurred(to), true);
+    }
+
+    private Contacted blurred(Endpoint endpoint) {
+        return new Contacted(internet.subnet(endpoint), (byte) Bytes.scatter(endpoint.hashCode()));
     }
 
     boolean takeRequest() {
@@ -106,7 +117,7 @@ public final class ReachabilityCheck {
 
     /** Returns whether it was one that the test is waiting for. */
     public boolean onDialBack(Endpoint from, long token) {
-        if (!testing || !tokens.has(token) || contacted.has(from)) return false;
+        if (!testing || !tokens.has(token) || contacted.has(blurred(from))) return false;
         admitsNewPorts = true;
         if (!contactedSubnets().contains(internet.subnet(from))) conclude(Reachability.REACHABLE);
         return true;
@@ -124,7 +135,7 @@ public final class ReachabilityCheck {
     }
 
     private Set<Long> contactedSubnets() {
-        return contacted.keys().stream().map(internet::subnet).collect(Collectors.toSet());
+        return contacted.keys().stream().map(Contacted::subnet).collect(Collectors.toSet());
     }
 
     private void conclude(Reachability found) {
