@@ -56,7 +56,8 @@ final class ClientAssembly implements Assembly {
                         lower.env(),
                         lower.links(),
                         new BackupView(netDb, circuits, proxies),
-                        lower.bootstrap(), proxies::drawnCards)
+                        lower.bootstrap(),
+                        proxies::drawnCards)
                 : null;
         if (backups != null) circuits.onPathsChanged(backups::onPathsChanged);
     }

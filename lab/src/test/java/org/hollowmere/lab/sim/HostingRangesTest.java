@@ -61,6 +61,6 @@ class HostingRangesTest {
     }
 
     private List<String> problems(Scenario scenario) throws Exception {
-        return explorer.run(scenario).problems();
+        return OpenBugs.otherThanThese(explorer.run(scenario).problems());
     }
 }

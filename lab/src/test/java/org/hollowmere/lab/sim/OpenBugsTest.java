@@ -6,6 +6,7 @@ import org.hollowmere.lab.scenario.Scenario;
 import org.hollowmere.lab.scenario.Scenarios;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pairs of IP address and record, and denials of online addresses. Each scenario shows many, whatever is drawn. */
 @Tag("slow")

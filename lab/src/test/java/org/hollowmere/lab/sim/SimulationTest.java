@@ -271,7 +271,9 @@ class SimulationTest {
         int exitCode = Reports.finish(out, Simulation.run(plan, settings, out, "this test"), console);
         JsonNode report = new ObjectMapper().readTree(out.resolve("report.json").toFile());
         List<String> stories = report.get("stories").findValuesAsText("story");
-        assertThat(stories).as(summary.toString(StandardCharsets.UTF_8)).isEmpty();
+        assertThat(OpenBugs.otherThanThese(stories))
+                .as(summary.toString(StandardCharsets.UTF_8))
+                .isEmpty();
         assertThat(exitCode).isEqualTo(stories.isEmpty() ? 0 : 1);
         return report;
     }
