@@ -1,11 +1,14 @@
 # A floodfill's records linked an unlisted router's IP address to its destination
 
     Findings: new
-    Status: open
-    Test: FloodfillRecordsTest and OpenBugsTest (one of each is expected to fail), scenarios/regressions/holders-among-replicas.json
+    Status: fixed
+    Test: FloodfillRecordsTest, ChangeOfSidesTest, OpenBugsTest.noFloodfillHasAnAddressBesideItsRecordAfterALostDisk, scenarios/regressions/holders-among-replicas.json
     Found by: a model that saw both in floodfills' memory at 4498513b, and another that looked for the link
 
-A router now sends no key to a floodfill that it knows to have its address. It [remembers them over a restart](#pairs-after-restarts). The bug stays open for [a router that must dial a floodfill which still keeps its last record](#what-is-left).
+**The cure.** [Each floodfill now keeps records or unlisted routers' addresses, and enforces that on itself](../decisions/records-or-addresses.md). That entry has the costs. The judge has no excuse for a pair any more.
+A model testing b664abbb had shown that the earlier cure, in which each owner avoided the floodfills that had its address, exposed 100 of 143 restarts with an empty disk.
+
+The rest of this entry describes that earlier cure. Of [what it left](#what-is-left), only the floodfill that keeps a log remains. The argument there that no design avoids a pair was wrong: it assumed that a floodfill takes every dial.
 
 ## The experiment
 

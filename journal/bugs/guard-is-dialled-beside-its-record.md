@@ -1,14 +1,14 @@
-# A guard that keeps a router's record can be dialled by it
+# A guard that kept a router's record could be dialled by it
 
-    Status: open
-    Test: FloodfillRecordsTest.norASavedGuardThatKeepsTheRecordOfItsLastRun (expected to fail)
-    Found by: a model reading b664abbb
+    Status: fixed
+    Test: FloodfillRecordsTest.norASavedGuardThatKeepsTheRecordOfItsLastRun
+    Found by: a model testing b664abbb
 
-A floodfill that was given an unlisted router's record is withheld as a guard for 65 s. Two ways lead round that, and each gives the floodfill [the address beside the record](floodfill-links-address-and-record.md), against promise 2.
+A floodfill that was given an unlisted router's record was withheld as a guard for 65 s. A restart with an intact disk forgot that, while the record outlasted it by up to a minute. A saved guard was then dialled at once, and had [the address beside the record](floodfill-links-address-and-record.md), against promise 2.
+A simulation of 1,500 routers had such a pair after 2 of 144 restarts. By reading, the probe of a guard that is down skipped the rule too, but no run showed that.
 
-| way | shown? |
-| --- | --- |
-| A restart with an intact disk forgets who was given the record, which outlasts it by up to a minute. A saved guard among them is dialled at once | In virtual time, with a disk that names such guards. That model's simulation of 1,500 routers had a pair after 2 of 144 such restarts |
-| The probe of a guard that is down does not ask whether it is withheld | No. Two guards were cut off for 400 s while relays joined, and came back as replicas. No pair appeared in 300 s, whether or not the server could reach them at first |
+**The cause.** The owner kept the rule, so each caller had to ask, and each loss of its list broke it.
 
-Both are one more caller that skips a rule. Saving the list, and asking it in the probe, would add to the rules whose cures have caused each other. [The cure](../decisions/records-or-addresses.md) is to have the floodfill enforce it.
+**The cure.** [A floodfill that keeps records drops the dial](../decisions/records-or-addresses.md), and the owner's list is gone.
+
+**What it costs.** A saved guard that has begun to keep records is lost, and another is drawn.

@@ -1,5 +1,7 @@
 # A floodfill has a router's address or its key, and not both
 
+[Each floodfill now keeps this rule itself](records-or-addresses.md), and the code below is gone.
+
 2027-01-10. Simulated, or in virtual time, unless it says otherwise.
 
 ## The problem

@@ -66,6 +66,16 @@ class SavedPeersTest {
     }
 
     @Test
+    void aFileThatEndsWithTracesStillOpens() {
+        var guards = SavedGuards.of(List.of(guard));
+        byte[] saved = new SavedPeers(guards, List.of(), Reachability.UNKNOWN, new byte[0]).toBytes();
+        byte[] older = new WireWriter().bytes(saved).blob(new byte[40]).toBytes();
+        older[0] = 7;
+
+        assertThat(SavedPeers.read(older).guards()).isEqualTo(guards);
+    }
+
+    @Test
     void theTimesOfGuardsAreKept() {
         long now = VirtualNetwork.EPOCH;
         var guards = new SavedGuards(List.of(new SavedGuards.Member(guard, now - 5_000, now - 9_000, 3)), now + 7_000);

@@ -135,15 +135,6 @@ public final class VirtualNetwork {
                 .toList();
     }
 
-    /** The cards of the other floodfills, which take links from unlisted routers. */
-    public List<RouterInfo> openCards() {
-        List<Machine> keepers = keepers();
-        return floodfills.stream()
-                .filter(floodfill -> !keepers.contains(floodfill))
-                .map(Machine::introduction)
-                .toList();
-    }
-
     /** An address in a /16 that nobody has used. */
     public Endpoint newSubnet() {
         return Endpoint.ipv4((0x2000 + subnets++) << 16 | 1, 7117);

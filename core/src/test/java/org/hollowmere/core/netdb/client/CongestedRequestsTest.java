@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a destination asks of floodfills while its tunnels have queues. */
 class CongestedRequestsTest {
-    private final VirtualNetwork network = new VirtualNetwork(Replication.REPLICAS, 12);
+    private final VirtualNetwork network = new VirtualNetwork(22, 12);
     private final App app = network.relays.getFirst().host();
     private final Intruder owner = new Intruder(network);
     private final CongestionState load = new CongestionState(owner.env.timers());
@@ -100,7 +100,7 @@ class CongestedRequestsTest {
     void aReplicaThatCannotBeDialledGetsNoRenewalsBetweenTheUsualOnes() {
         Publication publication = publication();
         publication.renew(app.leaseSet(), null);
-        Contact dead = network.floodfills.getFirst().contact().withoutZeroRttKey();
+        Contact dead = app.replicas.iterator().next().withoutZeroRttKey();
         publication.onNack(dead.id().revealPrefix(), Nack.UNREACHABLE);
         assertThat(bytesPosted).containsKey(dead);
         bytesPosted.clear();

@@ -58,7 +58,7 @@ class RenewalTest {
     @Test
     void aReplicaThatRestartsEmptyIsSoonRefilled() {
         network.run(20_000);
-        network.floodfills.getFirst().restart();
+        network.keepers().stream().filter(keeper -> keeper.router().status().storedRecords() > 0).findFirst().orElseThrow().restart();
         network.run(FreshnessSignature.GOOD_FOR_MILLIS);
 
         assertThat(agesOfProofs()).hasSize(Replication.REPLICAS);

@@ -40,12 +40,12 @@ class NegativeCacheTest {
 
     @Test
     void oneReplicaThatInsistsOnSilenceIsNeverBelieved() {
-        assertThat(vigilsStartedBy(table.successors(0, 1).getFirst())).isZero();
+        assertThat(vigilsStartedBy(table.replicas(0, 1).getFirst())).isZero();
     }
 
     @Test
     void aWatchIsSureOnlyIfAllReplicasButOneAre() {
-        List<Link> replicas = table.all().stream()
+        List<Link> replicas = table.replicas(0, Replication.REPLICAS).stream()
                 .map(replica -> requireNonNull(cacheNode.links.dialPrompted(replica.contact())))
                 .toList();
         for (int doubting = 0; doubting < 4; doubting++) {
@@ -94,7 +94,8 @@ class NegativeCacheTest {
     private void assertThatAWatchHearsOfARecord(int givenTo, int laterWatches) throws Malformed {
         var formed = new VirtualNetwork(Replication.REPLICAS, 0);
         formed.run(30_000);
-        Endpoint floodfill = formed.floodfills.get(2).endpoint;
+        List<Machine> keepers = formed.keepers();
+        Endpoint floodfill = keepers.get(2).endpoint;
         var heard = new ArrayList<Integer>();
         var watcher = new Intruder(formed, new Endpoint(floodfill.high(), floodfill.low(), 8000)) {
             @Override
@@ -105,7 +106,7 @@ class NegativeCacheTest {
         var owner = new LyingFloodfill(formed, formed.newSubnet());
         LeaseRecord record = owner.junk(100);
 
-        for (Machine replica : formed.floodfills) {
+        for (Machine replica : keepers) {
             watcher.dial(replica)
                     .send(NetDbFrame.of(
                             NetDbFrame.WATCH, record.freshness().key().reveal()));
@@ -115,11 +116,11 @@ class NegativeCacheTest {
 
         for (int i = 0; i < laterWatches; i++, formed.run(10)) {
             for (int replica = 0; replica < 2; replica++) {
-                watcher.dial(formed.floodfills.get(replica))
+                watcher.dial(keepers.get(replica))
                         .send(NetDbFrame.of(NetDbFrame.WATCH, watcher.env.randomKey()));
             }
         }
-        owner.post(formed.floodfills.get(givenTo).contact(), new NetDbRequest.Store(record, null));
+        owner.post(keepers.get(givenTo).contact(), new NetDbRequest.Store(record, null));
         formed.run(1_000);
         assertThat(heard).containsOnlyOnce(NetDbFrame.PUSH);
     }

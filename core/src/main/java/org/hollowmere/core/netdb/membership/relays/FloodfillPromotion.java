@@ -105,8 +105,10 @@ public final class FloodfillPromotion {
             nextDecisionAt = env.now() + MIN_TERM_MILLIS;
             localInfo.setPromoted(true);
         } else if (isCandidate(own)) {
-            boolean drawn = isDrawn(shortage(table, relays.countedSubnets()), _ -> true)
-                    || (isHigh(own) && isDrawn(shortageOfKeepers(), this::isHigh));
+            // Keepers come second, since a third of the first will be keepers too.
+            boolean drawn = isShort(table, relays)
+                    ? isDrawn(shortage(table, relays.countedSubnets()), _ -> true)
+                    : isDrawn(shortageOfKeepers(), this::isHigh);
             nextDecisionAt = env.now() + (drawn ? MIN_TERM_MILLIS : DRAW_INTERVAL_MILLIS);
             if (drawn) localInfo.setPromoted(true);
         }
@@ -168,7 +170,7 @@ public final class FloodfillPromotion {
     }
 
     private boolean isDrawn(int shortage, Predicate<RouterInfo> among) {
-        return shortage > 0 && env.random().nextLong(otherCandidates(among) + 1) < shortage;
+        return env.random().nextLong(otherCandidates(among) + 1) < shortage;
     }
 
     private boolean isDrawnByLot(RouterInfo own) {

@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.membership.relays;
 
+import org.hollowmere.core.netdb.record.Replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -47,17 +48,25 @@ class FloodfillPromotionTest {
     @Test
     void aLargerNetworkPromotesAFewAndKeepsThem() {
         var network = network(4, 56);
-        assertThat(serving(network)).hasSizeLessThan(2 * FloodfillPromotion.WANTED);
+        assertThat(serving(network)).hasSizeLessThan(3 * FloodfillPromotion.WANTED);
         network.run(70_000);
         List<Machine> settled = serving(network);
 
-        assertThat(settled)
-                .hasSizeBetween(FloodfillPromotion.WANTED, FloodfillTable.SMALL - 1)
-                .containsAll(network.floodfills);
+        int keepers = network.floodfills.getFirst().netDb().floodfills().keeperSubnetCount();
+        assertThat(keepers).isBetween(FloodfillPromotion.WANTED, 2 * FloodfillPromotion.WANTED - 1);
+        assertThat(settled).hasSizeLessThan(3 * FloodfillPromotion.WANTED).containsAll(network.floodfills);
         for (int i = 0; i < 12; i++) {
             network.run(10_000);
             assertThat(serving(network)).isEqualTo(settled);
         }
+    }
+
+    @Test
+    void aRecordHasEightReplicasThoughTheConfiguredFloodfillsHaveFourKeepers() {
+        var network = network(FloodfillPromotion.WANTED, 36);
+        network.run(30_000);
+
+        assertThat(network.relays.getFirst().host().replicas).hasSize(Replication.REPLICAS);
     }
 
     /** The twelve that are configured are enough to end any shortage, and used to be all that such a network had. */
@@ -75,7 +84,7 @@ class FloodfillPromotionTest {
     @Test
     void promotedRoutersStepDownWhenOperatorsProvideEnoughAndNoRecordIsMissed() throws Refused {
         var network = network(4, 8);
-        for (int i = 0; i < 8; i++) network.addFloodfill();
+        for (int i = 0; i < 40; i++) network.addFloodfill(); // Over twelve of them keep records.
         var apps = network.relays.stream().map(Machine::host).toList();
         for (int round = 0; round < 60; round++) {
             network.run(5_000);
