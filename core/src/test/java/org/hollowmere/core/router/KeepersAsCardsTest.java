@@ -18,12 +18,16 @@ class KeepersAsCardsTest {
 
     @Test
     void aServerJoinsThroughThoseAlone() throws Refused {
-        joinThrough(keepers, Machine::becomeHiddenServer).host().tell(network.relays.getFirst().host(), new byte[1]);
+        joinThrough(keepers, Machine::becomeHiddenServer)
+                .host()
+                .tell(network.relays.getFirst().host(), new byte[1]);
     }
 
     @Test
     void soDoesAPersonalRouter() throws Refused {
-        joinThrough(keepers, Machine::becomePersonalRouter).hostUnpublished().tell(network.relays.getFirst().host(), new byte[1]);
+        joinThrough(keepers, Machine::becomePersonalRouter)
+                .hostUnpublished()
+                .tell(network.relays.getFirst().host(), new byte[1]);
     }
 
     @Test

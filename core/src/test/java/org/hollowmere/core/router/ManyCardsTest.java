@@ -8,7 +8,6 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Refused;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server's list has the cards of all floodfills. */
 @Tag("slow")

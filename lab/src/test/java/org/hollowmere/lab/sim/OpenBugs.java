@@ -5,8 +5,7 @@ import java.util.regex.Pattern;
 
 /** The violations that {@link OpenBugsTest} expects. Any run can draw one, so tests of other things look past them. */
 final class OpenBugs {
-    private static final Pattern STORIES =
-            Pattern.compile("It was \\((just_back|unrenewed|reader_cut_off)\\)");
+    private static final Pattern STORIES = Pattern.compile("It was \\((just_back|unrenewed|reader_cut_off)\\)");
 
     private OpenBugs() {}
 

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.record.DailyKeys;
-import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Intruder;
 import org.hollowmere.core.router.Machine;

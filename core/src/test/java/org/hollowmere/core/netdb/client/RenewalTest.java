@@ -58,7 +58,11 @@ class RenewalTest {
     @Test
     void aReplicaThatRestartsEmptyIsSoonRefilled() {
         network.run(20_000);
-        network.keepers().stream().filter(keeper -> keeper.router().status().storedRecords() > 0).findFirst().orElseThrow().restart();
+        network.keepers().stream()
+                .filter(keeper -> keeper.router().status().storedRecords() > 0)
+                .findFirst()
+                .orElseThrow()
+                .restart();
         network.run(FreshnessSignature.GOOD_FOR_MILLIS);
 
         assertThat(agesOfProofs()).hasSize(Replication.REPLICAS);

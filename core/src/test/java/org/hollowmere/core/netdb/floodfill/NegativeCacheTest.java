@@ -116,8 +116,7 @@ class NegativeCacheTest {
 
         for (int i = 0; i < laterWatches; i++, formed.run(10)) {
             for (int replica = 0; replica < 2; replica++) {
-                watcher.dial(keepers.get(replica))
-                        .send(NetDbFrame.of(NetDbFrame.WATCH, watcher.env.randomKey()));
+                watcher.dial(keepers.get(replica)).send(NetDbFrame.of(NetDbFrame.WATCH, watcher.env.randomKey()));
             }
         }
         owner.post(keepers.get(givenTo).contact(), new NetDbRequest.Store(record, null));

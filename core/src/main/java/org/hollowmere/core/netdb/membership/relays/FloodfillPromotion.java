@@ -206,15 +206,13 @@ public final class FloodfillPromotion {
      */
     private boolean isSurplus(RouterInfo own) {
         if (registrations.subnetCount() >= MembershipSync.MAX_RELAYS) return false;
-        if (!isHigh(own)) return isOutranked(own, _ -> true);
-        return isOutranked(own, this::isHigh) && strength(table, this::isKeeper) > WANTED;
-    }
-
-    private boolean isOutranked(RouterInfo own, Predicate<RouterInfo> among) {
+        boolean high = isHigh(own);
+        if (high && strength(table, this::isKeeper) <= WANTED) return false;
         long position = table.position(own);
-        int outranking = strength(table, among.and(other -> isByChoice(other) || table.position(other) < position));
+        int configured = strength(table, other -> isByChoice(other) && (isHigh(other) || !high));
+        int outranking = strength(
+                table, other -> isHigh(other) == high && (isByChoice(other) || table.position(other) < position));
         // Hysteresis: promotion overshoots, and a small surplus costs less than moving records.
-        return strength(table, among.and(FloodfillPromotion::isByChoice)) >= WANTED
-                || outranking >= 2 * wanted(table, relays.countedSubnets()) - 1;
+        return configured >= WANTED || outranking >= 2 * wanted(table, relays.countedSubnets()) - 1;
     }
 }

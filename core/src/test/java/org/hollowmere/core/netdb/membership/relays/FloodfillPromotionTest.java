@@ -1,12 +1,11 @@
 package org.hollowmere.core.netdb.membership.relays;
 
-import org.hollowmere.core.netdb.record.Replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
+import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
