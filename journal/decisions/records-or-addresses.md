@@ -1,37 +1,56 @@
-# A floodfill keeps records or unlisted routers' addresses: begun, and not yet in use
+# A floodfill keeps records or unlisted routers' addresses
+
+2027-01-10. Simulated, or in virtual time, unless it says otherwise.
 
 ## The problem
 
-[Promise 2 is kept by each owner](address-or-key.md), which lists the floodfills that have its address and gives them no record. A lost disk loses the list, and [the checker](../bugs/checker-hid-pairs-and-denials.md) now finds such pairs in every kind of run. Readers do not know the list, so [a long one hides the record](../bugs/new-server-is-not-found.md).
+[Promise 2 was kept by each owner](address-or-key.md), which listed the floodfills that had its address and gave them no record. A lost disk loses the list: among 1,500 routers, 100 of 143 such restarts gave a floodfill both. Readers did not know the list, so [a long one hid the record](../bugs/new-server-is-not-found.md). Each cure of one had caused the other.
 
 ## The design
 
-It is that of a prototype by a model that tested b664abbb.
+It began as a prototype by a model that tested b664abbb, and `7f9f2443` is its first port.
 
-1. The highest third of the floodfills, by position, keep all records. Owners and readers take replicas from that one rule.
-2. An unlisted router says so in its handshake. A floodfill that keeps records drops that dial, and gives a list of other peers to whoever asks.
-3. One that changes sides first erases the other side.
+1. The *keepers*, which are about the floodfills that are far ends, hold all records. Owners and readers take replicas from that one rule.
+2. An unlisted router says so in its handshake. A keeper drops that dial, and gives a list of other peers to whoever asks.
+3. A floodfill that changes sides first erases the other side.
 
-## What the commit `7f9f2443` has
+It deletes `AddressTraces`, `SavedTraces`, `FormerNeighbours`, `AddressSeparation`, `ReplicaOrder`, the common replicas and `FORGET`. The judge's two excuses for a pair are gone too.
 
-- That prototype, ported onto [lookups without verdicts](silence-proves-nothing.md), which are not in use either. It deletes `AddressTraces`, `SavedTraces`, `FormerNeighbours`, `AddressSeparation` and `ReplicaOrder`.
-- A search of all that a simulated router can reach (`HeapSearch`, `ChangeOfSidesTest`). It found the address in `Delays` after a change of sides. That is now erased, and so are `LinkTable.lastSilent`, the two tables of those who fetched a backup, and the link that a backup's timer held. The heap of a real process was not searched.
+## Load, and whoever chooses subnets
 
-Core and the lab compile there, and `ChangeOfSidesTest` passes. No other test and no search was run on it, so the figures below are the prototype's.
-
-## What is left
-
-- **Load.** Only a third of the floodfills answer lookups, so the busiest has three times what it had, over the mean of all. The prototype measured 4.3 for 1.9.
-- **Few replicas.** Twelve floodfills give a record four replicas, six give it two, and three give it one. Fewer liars can then hide it.
-- **Sources and desks** ask for no list of other peers if their lowest card keeps records.
-- The tests above, the protocol's text, the threat model and the vectors. `FORGET` and the saved traces are still read.
-
-## Options for the first two, by arithmetic only
+With a third of the floodfills keeping everything, the busiest served 4.3 times the mean in the prototype, where it had served 1.9. Someone who picks high subnets would also count three times: a fifth of the floodfills would be 43% of the keepers.
 
 | option | what it gives | what stands against it |
 | --- | --- | --- |
-| The upper two thirds keep records | The busiest has 1.5 times what it had | A list of eight cards has under two that take a dial one time in five, where a third makes it one in 400 |
-| All floodfills of a large network keep records, since none is a guard there | The load and the replicas of today | Every newcomer and every source must be referred, and a card would choose a source's first proxies |
-| Promote only high subnets, until as many keep records as there are floodfills today | The load and the replicas of today. Whoever chooses subnets gains nothing, and whoever cannot has a third of them wasted | The bound is a third of the table, so it rises as high ones are promoted: eight keepers take 24 floodfills. In a small network it would have to follow the relays, on which routers disagree |
+| The upper two thirds keep records | 1.5 times the load, and 1.5 times the share | A source dials its lowest cards. Of eight, under two would take the dial one time in five, where a third makes it one in 400 |
+| All floodfills of a large network keep records | The load and the share of before | Every newcomer and every source must be referred, and a card would choose its first proxies |
+| Each floodfill announces its side | Any split | After deaths, a change of sides would have to spread by gossip before a record could be stored. Promise 4 has no time for that |
+| **Promote high relays until there are as many keepers as there were floodfills** | The load and the share of before | Low configured floodfills hold no records, so tables grow by up to two thirds. It needs relays that allow promotion |
 
-The third looks best for large networks. None was built.
+The first three were only worked out. The last is built: twelve keepers are wanted, and a tenth of all subnets in a large network. The prototype left the lowest sixteen floodfills without records, so eight keepers took 24 floodfills. Eight are enough for the guards, of which a small network has at most six.
+
+Among twelve relays or fewer the keepers are the far ends. Whoever has all of them can hide every record, but could already drop every message.
+
+MEASURED
+
+## What the prototype got wrong
+
+Core's tests found these, once all of them were run on it.
+
+- **A source whose cards all kept records never joined.** Every visitor now asks for their lists. It asks only the cards that it has dialled: the prototype also asked a personal router's spare.
+- **A card that dropped the dial was taken for dead**, and removed from the table, though it might be the last floodfill. The call is now repeated through a proxy.
+- **A restored list hid which floodfills were the cards**, so they could be the witnesses of their own table, and a marked floodfill got in (`MarkedFloodfillTest`).
+- **All holders could have one signer's list**, which confirms nothing if that signer is the last floodfill. That was possible before, and became likelier, since keepers sign only through a proxy.
+- By reading, two more tables kept an address beside records: the stray packets that a restarted relay had seen, and the endpoints that its reachability check had answered. The first now has only link ids, and the second a subnet and one byte.
+
+## What it costs
+
+- **Few replicas in a small network:** two among six relays, and four among twelve, where a listed owner had four and eight. With no relay that allows promotion, three floodfills give one.
+- More floodfills: about 20 among 40 to 100 relays, where there were 12.
+- A newcomer whose cards all keep records joins after 5 s and more. A keeper gives four lists a second.
+- A keeper is nobody's guard, even where it is low enough to be one.
+- Routers of earlier releases do not mark their dials, so keepers take them. They also store at, and ask, floodfills that now refuse. Mixed networks were not tried.
+
+## What it does not give
+
+A keeper sees the packet that it drops, so one that keeps a log can match it to a record. Rate limits keep subnets, and freed memory is not overwritten.

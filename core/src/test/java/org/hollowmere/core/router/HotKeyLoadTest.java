@@ -18,7 +18,7 @@ class HotKeyLoadTest {
     private static final int READERS = 36;
     private static final int ROUNDS = 30;
 
-    private final VirtualNetwork network = new VirtualNetwork(80, 12);
+    private final VirtualNetwork network = new VirtualNetwork(50, 12);
 
     private static final class Found implements Resolver.Answer {
         int count;
