@@ -395,7 +395,7 @@ final class SlotsTest {
     @Test
     @Tag("slow")
     void cacheNodesServeEverySlotOfAPopularAddress() throws Refused {
-        start(50);
+        start(72);
         serve(0, 3, 6);
         var seen = new ArrayList<LeaseSet>();
         for (int lookup = 0; lookup < 300; lookup++) {

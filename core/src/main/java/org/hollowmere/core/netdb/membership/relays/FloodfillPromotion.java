@@ -57,6 +57,9 @@ public final class FloodfillPromotion {
     /** When a network starts, its relays become reachable together, and must be listed before they can be counted. */
     private static final long FIRST_DRAW_AFTER_MILLIS = 6_000;
 
+    /** Keepers are less urgent, so that draw waits until the lists are complete. It would overshoot with the first ones. */
+    private static final long FIRST_DRAW_FOR_KEEPERS_AFTER_MILLIS = 20_000;
+
     /** With 22,000 relays, that leaves each keeper a fifteenth full at 150,000 addresses. */
     private static final double SHARE_OF_SUBNETS = 0.1;
     /** Hysteresis, since the size of the network is only estimated. */
@@ -72,6 +75,7 @@ public final class FloodfillPromotion {
     private final LocalRouterInfo localInfo;
     private final Registrations registrations;
     private boolean eligible;
+    private long eligibleSince;
     private long nextDecisionAt = Long.MIN_VALUE;
 
     public FloodfillPromotion(
@@ -86,6 +90,7 @@ public final class FloodfillPromotion {
         this.localInfo = localInfo;
         this.registrations = registrations;
         eligible = localInfo.mayBePromoted();
+        eligibleSince = env.now();
     }
 
     /** Called after the initial sync, whenever the table has changed or was compared with a peer's. */
@@ -93,6 +98,7 @@ public final class FloodfillPromotion {
         RouterInfo own = localInfo.routerInfo();
         if (eligible != localInfo.mayBePromoted()) {
             eligible = !eligible;
+            eligibleSince = env.now();
             localInfo.setPromoted(false);
             nextDecisionAt = env.now() + FIRST_DRAW_AFTER_MILLIS;
         }
@@ -165,8 +171,9 @@ public final class FloodfillPromotion {
     }
 
     private boolean isCandidate(RouterInfo own) {
-        return table.members(table.position(own)).isEmpty()
-                && (isShort(table, relays) || (isHigh(own) && shortageOfKeepers() > 0));
+        if (!table.members(table.position(own)).isEmpty()) return false;
+        boolean mayBeKeeper = isHigh(own) && env.now() >= eligibleSince + FIRST_DRAW_FOR_KEEPERS_AFTER_MILLIS;
+        return isShort(table, relays) || (mayBeKeeper && shortageOfKeepers() > 0);
     }
 
     private boolean isDrawn(int shortage, Predicate<RouterInfo> among) {
