@@ -31,7 +31,7 @@ The first three were only worked out. The last is built: twelve keepers are want
 
 Among twelve relays or fewer the keepers are the far ends. Whoever has all of them can hide every record, but could already drop every message.
 
-MEASURED
+A first version drew for keepers 6 s after a start, like the draw for floodfills. Among 400 routers that started together it promoted 75 where 40 were due, so that draw now waits for the lists and the lot.
 
 ## What the prototype got wrong
 

@@ -132,7 +132,11 @@ public final class FloodfillPromotion {
     }
 
     private static boolean isAmple(FloodfillTable table) {
-        return table.subnetCount() >= Math.max(WANTED, table.size() / MAX_LOAD_OVER_MEAN);
+        return table.subnetCount() >= ampleSubnets(table);
+    }
+
+    private static int ampleSubnets(FloodfillTable table) {
+        return Math.max(WANTED, table.size() / MAX_LOAD_OVER_MEAN);
     }
 
     private static int wanted(FloodfillTable table, int relaySubnets) {
@@ -166,14 +170,16 @@ public final class FloodfillPromotion {
     }
 
     private int shortageOfKeepers() {
-        if (table.keeperSubnetCount() >= Math.max(WANTED, table.size() / MAX_LOAD_OVER_MEAN)) return 0;
         return wanted(table, relays.countedSubnets()) - strength(table, this::isKeeper);
     }
 
     private boolean isCandidate(RouterInfo own) {
         if (!table.members(table.position(own)).isEmpty()) return false;
-        boolean mayBeKeeper = isHigh(own) && env.now() >= eligibleSince + FIRST_DRAW_FOR_KEEPERS_AFTER_MILLIS;
-        return isShort(table, relays) || (mayBeKeeper && shortageOfKeepers() > 0);
+        if (isShort(table, relays)) return true;
+        if (!isHigh(own) || table.keeperSubnetCount() >= ampleSubnets(table)) return false;
+        // Where the lot applies, those that it has promoted must first become known.
+        long wait = relays.isThin() ? FIRST_DRAW_FOR_KEEPERS_AFTER_MILLIS : MIN_TERM_MILLIS;
+        return env.now() >= eligibleSince + wait && shortageOfKeepers() > 0;
     }
 
     private boolean isDrawn(int shortage, Predicate<RouterInfo> among) {
