@@ -2,7 +2,7 @@
 
     Findings: K39
     Status: open
-    Test: FalseDenialTest.norIsAPersonOnTheLargerSide and OpenBugsTest (both expected to fail)
+    Test: FalseDenialTest.norIsAPersonOnTheLargerSide (expected to fail)
     Found by: a model reading the documents and the journal, at bac96f4a
 
 A network is cut into equal halves, and both go on working. For ten minutes each half's floodfills are unsure. Then they take the others for dead, and deny addresses that are online on the other side. Nothing is lost: such a message fails as `not_delivered`, and could not have been delivered.

@@ -69,7 +69,7 @@ class SlowRoutersTest {
     @Tag("slow")
     @ExpectedToFail("journal/bugs/sudden-delay-times-out-messages.md")
     void norDoesALargerStepInTheirDelayFailAny() throws Refused {
-        for (int millis = 1_800; millis <= 2_600; millis += 5) new SlowRoutersTest().assertAllGoAtOnceAndArrive(millis);
+        for (int millis = 2_700; millis <= 3_050; millis += 5) new SlowRoutersTest().assertAllGoAtOnceAndArrive(millis);
     }
 
     private void assertAllGoAtOnceAndArrive(int delayMillis) throws Refused {
