@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class RenewalTest {
-    private final VirtualNetwork network = new VirtualNetwork(Replication.REPLICAS, 40);
+    private final VirtualNetwork network = new VirtualNetwork(22, 40);
     private final App owner = network.relays.getFirst().host();
 
     @Test
@@ -58,7 +58,11 @@ class RenewalTest {
     @Test
     void aReplicaThatRestartsEmptyIsSoonRefilled() {
         network.run(20_000);
-        network.floodfills.getFirst().restart();
+        network.keepers().stream()
+                .filter(keeper -> keeper.router().status().storedRecords() > 0)
+                .findFirst()
+                .orElseThrow()
+                .restart();
         network.run(FreshnessSignature.GOOD_FOR_MILLIS);
 
         assertThat(agesOfProofs()).hasSize(Replication.REPLICAS);
