@@ -36,9 +36,6 @@ public final class PeerFlow {
 
     private static final long OVERFLOW_MEMORY_MILLIS = 10_000;
 
-    /** Longer than the pause before a retry, which brings the word again. */
-    private static final long BEHIND_MILLIS = RestartTimers.MAX_RESEND_DELAY + 2_000;
-
     private static final class Gateway {
         final CongestionWindow window;
         long usedAt;
@@ -54,6 +51,7 @@ public final class PeerFlow {
 
     public final RetryQueue retries;
     public final DeliveryWindow window;
+    public final PeerGrants grants;
     final PeerAllowance allowance;
 
     /** Counted by {@link PeerFlows}. */
@@ -72,7 +70,6 @@ public final class PeerFlow {
     private long arrivedAt = Long.MIN_VALUE;
     private long openedAt = Long.MIN_VALUE;
     private long restUntil = Long.MIN_VALUE;
-    private long behindUntil = Long.MIN_VALUE;
     private long overflowedAt = Long.MIN_VALUE;
 
     PeerFlow(Timers timers, StreamRtt roundTrips, PeerAllowance allowance, Consumer<ReadyQueue> onSendable) {
@@ -81,6 +78,7 @@ public final class PeerFlow {
         this.allowance = allowance;
         this.onSendable = onSendable;
         this.retries = new RetryQueue(timers);
+        this.grants = new PeerGrants(timers);
         this.window = new DeliveryWindow(timers, this::onRoom);
     }
 
@@ -196,16 +194,6 @@ public final class PeerFlow {
         restUntil = Math.max(restUntil, timers.now() + Math.min(2 * (waitedMillis - LATE_MILLIS), MAX_REST_MILLIS));
         // Or all that has waited would be accepted at once.
         if (timers.now() < restUntil) for (Gateway gateway : gateways.values()) gateway.window.holdUntil(restUntil);
-    }
-
-    /** A gateway has passed on the peer's word that its thread cannot keep up. */
-    public void onBehind() {
-        behindUntil = timers.now() + BEHIND_MILLIS;
-    }
-
-    /** If so, an answer is more likely late than lost, and a copy would only add to the peer's work. */
-    public boolean isBehind() {
-        return timers.now() < behindUntil;
     }
 
     public void onOpened() {

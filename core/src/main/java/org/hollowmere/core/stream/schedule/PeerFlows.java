@@ -64,6 +64,11 @@ public final class PeerFlows {
         return flow;
     }
 
+    /** The peer's lease set admits only some new streams, which bears out a gateway that has called it behind. */
+    public void onLimitStated(PeerKey peer) {
+        if (find(peer) instanceof PeerFlow flow && flow.grants.isCrowded()) flow.grants.onConfirmed();
+    }
+
     public boolean isAnyHeld() {
         return !held.isEmpty();
     }

@@ -35,7 +35,7 @@ record HedgingPolicy(
         if (flow != null && flow.isOverflowing() && isLoneShortMessage(slices)) return Copy.EVERYTHING;
         boolean wouldAddToQueue = env.load().isCongested()
                 || initPacer.isPeerBusy()
-                || (flow != null && (flow.isBusy() || flow.isBehind() || flow.retries.isHalfSpent()));
+                || (flow != null && (flow.isBusy() || flow.grants.isCrowded() || flow.retries.isHalfSpent()));
         if (wouldAddToQueue && !isFirstAnswerWantedTwice()) return Copy.NOTHING;
         if (isShortFirstContact(slices) && env.load().hasFailedRecently()) return Copy.EVERYTHING;
         return pendingAcks.isWantedTwice() ? Copy.ACK : Copy.NOTHING;

@@ -13,7 +13,7 @@ import org.hollowmere.core.wire.WireWriter;
  * @param receipts how many messages the application has acknowledged
  * @param full whether a fragment was refused for lack of memory
  * @param loan by how many MiB the sender may exceed a stream's own window
- * @param window how many messages may be without a receipt, as a power of two; or 0; or {@link #PAUSE}. It takes the place of a loan
+ * @param window how many messages may be without a receipt, as a power of two; or 0; or {@link #PAUSE} or {@link #CROWDED}. It takes the place of a loan
  * @param bitmap a multiple of four bytes; bit i stands for the counter {@code top - 1 - i}
  */
 public record Ack(
@@ -32,6 +32,9 @@ public record Ack(
 
     /** In place of a window: the sender is to accept no further message until an ACK without this grants it one. */
     public static final int PAUSE = 1 << 15;
+
+    /** In place of a window: a crowd takes most of the responder's thread, so a missing answer is more likely late than lost. */
+    public static final int CROWDED = 1 << 14;
 
     /** From this value on, the field for a loan has the exponent of a window. */
     private static final int WINDOW = 16;

@@ -12,7 +12,7 @@ public enum Nack {
     DELAYED,
     /** The datagram is on its way, but a link ahead of it has stopped answering, perhaps only for a moment. */
     STALLED,
-    /** The gateway accepted the datagram, but the tunnel's owner has sent a {@link Waiver}. An answer may take seconds. */
+    /** The gateway accepted the datagram, but has a queue, and the tunnel's owner has sent a {@link CrowdNotice}. An answer may take seconds. */
     OWNER_BEHIND,
     /** The same, and the gateway had no room for the datagram. */
     OWNER_FULL

@@ -19,7 +19,7 @@ public final class TunnelFrame {
     public static final int CREDIT = 5;
     /** A {@link Notice}. Outward and empty, it says that its sender's link toward the owner has stalled. */
     public static final int NOTICE = 6;
-    /** Asks a gateway for an empty cell. With a body it is a {@link Waiver} instead. */
+    /** Asks a gateway for an empty cell. With a body it is a {@link CrowdNotice} instead. */
     public static final int ECHO = 7;
 
     public static final int CLOSE = 8;

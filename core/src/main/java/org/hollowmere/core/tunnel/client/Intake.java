@@ -5,7 +5,7 @@ public interface Intake {
     /** How full the router's thread is, from 0 to 1, if it works largely for these tunnels. Otherwise 0. */
     double threadUse();
 
-    /** The mean of the queues that they have reported in the last second. */
+    /** The median of the queues that they have just reported, or the thread's own lag if that is longer. */
     long queueMillis();
 
     /**
@@ -15,8 +15,11 @@ public interface Intake {
     void limitCredit();
 
     /**
-     * Says that our own thread is the bottleneck. For a few seconds the gateways then refuse what we cannot take, and tell its
-     * senders why, and no tunnel is given up for its queue. Repeat it for as long as that lasts.
+     * Tells the gateways that a crowd takes much of our thread, and is given turns. For a few seconds they then hold what we cannot
+     * take yet, and tell its senders why. Repeat it for as long as that lasts.
      */
-    void waive();
+    void announceCrowd();
+
+    /** For a few seconds no tunnel is given up for its queue, since that is for our own thread. */
+    void keepTunnels();
 }

@@ -4,6 +4,7 @@ import org.hollowmere.core.flow.AdaptiveTimeout;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.cell.CrowdNotice;
 
 /**
  * The owner's view of one tunnel: its round-trip time, and whether it is congested, stalled or dead.
@@ -87,7 +88,11 @@ final class TunnelHealth {
     }
 
     boolean hasJustReportedQueue() {
-        return timers.now() < reportedAt + RECENT_REPORT_MILLIS;
+        return timers.now()
+                < reportedAt
+                        + Math.max(
+                                RECENT_REPORT_MILLIS,
+                                tunnel.pool.hasAnnouncedCrowd() ? 2 * CrowdNotice.reportGapMillis(queueDelay) : 0);
     }
 
     boolean isProven() {

@@ -4,14 +4,24 @@ import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
 
 /**
- * The word of an inbound tunnel's owner that its own thread is the bottleneck, and that it does not hold the gateway to the
+ * The word of an inbound tunnel's owner that a crowd takes much of its thread, and that it gives that crowd turns. It changes no
  * reservation. It travels outward as an {@link Onion} with nothing inside. So no hop can forge, repeat or mark one.
  */
-public final class Waiver {
+public final class CrowdNotice {
     public static final int SIZE = HopCipher.OUTWARD_OVERHEAD;
     public static final long LASTS_MILLIS = 6_000;
 
-    private Waiver() {}
+    /** Senders wait for turns once a gateway states such a wait. A shorter one only makes them patient, and prefer other leases. */
+    public static final long BEHIND_FROM_MILLIS = 700;
+
+    private static final long LONGEST_REPORT_GAP_MILLIS = 2_000;
+
+    private CrowdNotice() {}
+
+    /** How often a hop then reports a queue. Reports need no credit, so more would leave a slow owner no time for cells. */
+    public static long reportGapMillis(long queueMillis) {
+        return Math.min(queueMillis / 2, LONGEST_REPORT_GAP_MILLIS);
+    }
 
     /** {@code ciphers} are the hops', from the guard out. */
     public static byte[] frame(long hopId, Crypto crypto, List<HopCipher> ciphers) {

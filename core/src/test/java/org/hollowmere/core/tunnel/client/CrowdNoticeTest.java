@@ -4,38 +4,54 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
 import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.tunnel.cell.CrowdNotice;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
-import org.hollowmere.core.tunnel.cell.Waiver;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class WaiverTest {
+class CrowdNoticeTest {
     private final VirtualNetwork network = new VirtualNetwork(4, 20);
     private final TunnelOwner owner = new TunnelOwner(network, 100_000);
     private final TunnelOwner sender = new TunnelOwner(network, 100_000);
     private final InboundTunnel tunnel = (InboundTunnel) owner.pool.inbound().getFirst();
 
-    @Test
-    void aGatewayPassesTheOwnersWordOnUntilItLapses() {
-        assertThat(nacksFor(1)).isEmpty();
-
-        owner.pool.intake().waive();
-        assertThat(nacksFor(1)).containsExactly(Nack.OWNER_BEHIND);
-
-        network.run(Waiver.LASTS_MILLIS);
-        assertThat(nacksFor(1)).isEmpty();
+    /** So that its gateway has a queue. */
+    @BeforeEach
+    void stopReading() {
+        owner.ignored.add(TunnelFrame.CELL);
+        for (int i = 0; i < 7; i++) nacksFor(60);
     }
 
     @Test
-    void itRefusesWhatTheOwnerDoesNotTakeAndTheTunnelStays() {
-        owner.ignored.add(TunnelFrame.CELL);
+    void aGatewayPassesTheOwnersWordOnUntilItLapses() {
+        assertThat(hearsOfTheOwner()).isFalse();
 
-        for (int second = 0; second < 12; second++) {
-            owner.pool.intake().waive();
+        owner.pool.intake().announceCrowd();
+        assertThat(hearsOfTheOwner()).isTrue();
+
+        network.run(CrowdNotice.LASTS_MILLIS);
+        assertThat(hearsOfTheOwner()).isFalse();
+    }
+
+    /** Promise 5. */
+    @Test
+    void itStillAcceptsAllThatIsWithinItsReservation() {
+        for (int i = 0; i < 3; i++) {
+            owner.pool.intake().announceCrowd();
+            network.run(2_000);
+            assertThat(nacksFor(1)).containsExactly(Nack.OWNER_BEHIND);
+        }
+    }
+
+    @Test
+    void itRefusesWhatIsBeyondThatAndTheTunnelStays() {
+        for (int second = 0; second < 6; second++) {
+            owner.pool.intake().announceCrowd();
             Set<Nack> nacks = nacksFor(60);
-            if (second > 8) assertThat(nacks).contains(Nack.OWNER_FULL);
+            if (second > 3) assertThat(nacks).contains(Nack.OWNER_FULL);
         }
 
         assertThat(tunnel.isInService()).isTrue();
@@ -44,33 +60,39 @@ class WaiverTest {
 
     /** The first byte and the last, which are meant for the gateway and for the guard. */
     @ParameterizedTest
-    @ValueSource(ints = {0, Waiver.SIZE - 1})
+    @ValueSource(ints = {0, CrowdNotice.SIZE - 1})
     void oneThatWasChangedOnItsWayCountsForNothing(int changed) {
-        byte[] frame = newWaiver();
+        byte[] frame = newNotice();
         frame[TunnelFrame.HEADER + changed] ^= 1;
 
         tunnel.circuit.link.signal(frame);
 
-        assertThat(nacksFor(1)).isEmpty();
+        assertThat(hearsOfTheOwner()).isFalse();
     }
 
     @Test
     void norDoesOneThatIsRepeated() {
-        byte[] frame = newWaiver();
+        byte[] frame = newNotice();
         tunnel.circuit.link.signal(frame.clone());
-        assertThat(nacksFor(1)).isNotEmpty();
-        network.run(Waiver.LASTS_MILLIS);
+        assertThat(hearsOfTheOwner()).isTrue();
+        network.run(CrowdNotice.LASTS_MILLIS);
 
         tunnel.circuit.link.signal(frame);
 
-        assertThat(nacksFor(1)).isEmpty();
+        assertThat(hearsOfTheOwner()).isFalse();
     }
 
-    private byte[] newWaiver() {
-        return Waiver.frame(tunnel.circuit.id, network.crypto, tunnel.circuit.ciphers);
+    private boolean hearsOfTheOwner() {
+        Set<Nack> nacks = nacksFor(1);
+        return nacks.contains(Nack.OWNER_BEHIND) || nacks.contains(Nack.OWNER_FULL);
+    }
+
+    private byte[] newNotice() {
+        return CrowdNotice.frame(tunnel.circuit.id, network.crypto, tunnel.circuit.ciphers);
     }
 
     private Set<Nack> nacksFor(int datagrams) {
+        owner.pool.intake().keepTunnels();
         network.run(200);
         sender.nacks.clear();
         for (int i = 0; i < datagrams; i++) {
