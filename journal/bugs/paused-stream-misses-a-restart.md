@@ -1,7 +1,7 @@
 # A paused stream misses its peer's restart, and calls the peer full
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: GrantsTest
     Found by: a model testing the grants, on real processes
 
@@ -10,4 +10,6 @@ Nothing was accepted or lost, and promise 4 held. The true reason is `peer_resta
 
 **The cause.** A paused stream with no message under way sends no probe, so it makes no lookup. When the pause lapses, it blames the peer's fullness.
 
-**To try.** Look the peer up every few seconds while a message waits for a grant. That costs the peer nothing, where a probe from each of thousands of streams would fill its thread.
+**The cure.** A message that has waited 3 s for a peer that is behind has it looked up every 5 s, in one search for all of the destination's streams. In the test the stream then ends with `peer_restarted` within 15 s. It was not run again on real processes.
+
+**What it costs.** The peer nothing, where a probe from each of thousands of streams would fill its thread. Its floodfills get a lookup every 5 s from each destination that waits.
