@@ -47,7 +47,7 @@ A model reading it at 15300e78 agreed with that. A client that has ever heard fr
 
 ## When the halves meet
 
-A superseded host that is a former is copied from once it is reached. An older twin is not, so what it alone has is lost with it. The new half's break was from before that, so it warned nobody.
+A superseded host that is a former is copied from once it is reached, and [an older twin hands over what it has](ousted-twin-keeps-confirmed-mail.md). The new half's break was from before those records, so it warned nobody of the reads that had lacked them.
 
 Now an ousted machine that has served on, unaware, signs a `Farewell` with the time of its last answer. Its successor moves its break up to that time. Both successors do, so the median of three moves.
 `whenItsHalvesHaveMetAReaderIsToldOfABreakSinceTheOlderOneConfirmed` tells the story.
@@ -58,6 +58,6 @@ Now an ousted machine that has served on, unaware, signs a `Farewell` with the t
 | The host that both halves can reach collects two words | Only its own break would move, and one of three counts as a liar's |
 | Unsigned, passed on by the third host | That host could make one up for each of the others |
 
-Nobody is told if the old machines are switched off before they hear, since nothing of the split is left anywhere. A successor also ignores the farewell of a machine that was replaced as seized.
+Nobody is told if the old machines are switched off before they hear, since nothing of the split is left anywhere else. A successor also ignores the farewell of a machine that was replaced as seized.
 
 **A second reader of the four steps, a model that wrote none of them, agrees.** The one way out is to forbid step 2, so that a group which has really lost two machines stays closed for ever, with the third disk's mail in it. That is a certain loss in place of a possible one.

@@ -11,13 +11,14 @@
  * change. No host lies, and clocks are right: seats-liar.pml and seats-clocks.pml take those away.
  * The code is org.hollowmere.store.host.Seat and client.Quorum.
  *
- * It asserts three things:
+ * It asserts four things:
  * - A read lacks the record only after a double fault: one seat's disk was old while another's was old, empty or new.
  *   Such a disk counts until its host has caught up, which a replaced host never does. A machine that restarts after its key
  *   was started on another has an old disk.
  * - Even then a host tells the reader that unbroken_since has moved, unless the group has split: the writer or the reader
  *   has heard from a machine that goes on serving, unaware of its successor or twin. That takes five machines.
  *   So the usual search allows no such exception, and follows double faults among four. -DSPLITS follows all.
+ * - When all machines hear each other again, the seats have a confirmed record that any twin still has, even after a split.
  * - From every state with no double fault and at most one empty or new disk, the seats all serve again without a person.
  *
  * Each of these removes one safeguard:
@@ -33,6 +34,7 @@
  *   SERVING_DONOR     only a serving host is a donor, as in Viewstamped Replication
  *   EARLY_VIEW        a receipt names the view from before its commit
  *   OPEN_WRITES       the receipt of a host that is catching up can confirm a record
+ *   NO_HANDOVER       a machine that a twin has ousted keeps its records to itself
  *   NO_BREAK          unbroken_since never moves
  */
 
@@ -316,6 +318,27 @@ inline settle() {
     fi
 }
 
+/*
+ * All machines hear each other, and every call to a twin's address reaches the one with the higher run.
+ * Hosts copy from the other seats, and what an ousted twin has arrives only if it hands that over.
+ */
+#define HOLDS_KEY(m) (KEY(own[m]) == KEY(own[latest[seat[m]]]))
+inline meet() {
+    for (j : 0 .. 2) {
+        latest[j] = j;
+        for (i : 3 .. machines - 1) { latest[j] = (seat[i] == j && own[i] > own[latest[j]] -> i : latest[j]) }
+    }
+    a = false; b = has[latest[0]] || has[latest[1]] || has[latest[2]];
+    for (i : 0 .. machines - 1) {
+        a = a || EXISTS(i) && has[i] && HOLDS_KEY(i);
+#ifndef NO_HANDOVER
+        for (j : 0 .. 2) { if :: EXISTS(i) && j != seat[i] -> tell(latest[seat[i]], latest[j]); tell(latest[j], i) :: else fi }
+        b = b || EXISTS(i) && has[i] && OUSTED(i) && KEY(VIEW(i, seat[i])) == KEY(own[i])
+#endif
+    }
+    assert(!a || b)
+}
+
 #ifdef TWO_HOSTS
 #define MAY_START(s) (starts < STARTS)
 #define MAY_ARRIVE(s) (MAY_START(s) && machines < MACHINES && (TWO_HOSTS > 1 || s == 2 || donor[3]))
@@ -440,6 +463,7 @@ end:
     :: false
 #else
     :: d_step { !over && !offered -> settle(); over = true }
+    :: d_step { !over && confirmed && machines > 3 && first == NONE && !(has[0] && has[1] && has[2]) -> meet(); over = true }
 #endif
     od
 }

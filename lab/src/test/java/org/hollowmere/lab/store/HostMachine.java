@@ -21,6 +21,7 @@ import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.host.StoreHost;
 import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
@@ -69,6 +70,18 @@ final class HostMachine {
 
     boolean serves() {
         return standing().filter(it -> it.state() == Standing.State.SERVING).isPresent();
+    }
+
+    /** As its router would say. */
+    void setDuplicated(boolean duplicated) {
+        if (host != null && machine.isRunning()) host.onDuplicated(duplicated);
+    }
+
+    boolean mayBeRetiredAsTwin() throws IOException {
+        if (standing().filter(it -> it.state() == Standing.State.OUSTED).isEmpty()) return false;
+
+        List<HostStatus.Warning> warnings = ask(StoreHost::status).warnings();
+        return warnings.contains(HostStatus.Warning.TWIN) && !warnings.contains(HostStatus.Warning.HANDING_OVER);
     }
 
     void start(SimNetwork network, boolean founding) {

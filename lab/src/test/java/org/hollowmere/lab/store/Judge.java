@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.lab.faults.Log;
 import org.hollowmere.lab.machine.Scheduler;
@@ -37,6 +38,8 @@ final class Judge {
         CONVERGES,
         /** In the end no file of theirs has the text of a deleted record. */
         ERASED,
+        /** In the end they have each confirmed record that a twin had when it let itself be switched off, even after a split. */
+        HANDED_OVER,
         RUNS
     }
 
@@ -47,8 +50,10 @@ final class Judge {
      */
     private record Confirmed(Entry entry, long offeredAt, long at, boolean honest) {}
 
-    static final String SPLIT_LOSSES_TOLD = "records of a split group that a read lacked, with a break since";
-    static final String SPLIT_LOSSES_UNTOLD = "records of a split group that a read lacked, with no break since";
+    static final String SPLIT_TOLD = "records of a split group since which a read told of a break";
+    static final String SPLIT_UNTOLD = "records of a split group since which a read told of no break";
+    static final String SPLIT_LACKED = "records of a split group that a read lacked";
+    static final String RETIRED_TWINS = "ousted twins that were switched off";
 
     private static final RecordId FLOOR = SampleRecords.floor(0).id();
 
@@ -57,6 +62,7 @@ final class Judge {
     private final List<HostMachine> machines;
     private final List<Confirmed> confirmed = new ArrayList<>();
     private final List<Confirmed> confirmedInSplit = new ArrayList<>();
+    private final List<Entry> onRetiredTwins = new ArrayList<>();
     private final Map<Run, HostMachine> runners = new LinkedHashMap<>();
     private final boolean excusesSplits;
     private long doubleFaultAt = -1;
@@ -101,6 +107,24 @@ final class Judge {
 
     void onLossAccepted() {
         doubleFaultAt = scheduler.now();
+    }
+
+    void onRetired(HostMachine twin) {
+        log.count(RETIRED_TWINS);
+        Stream.concat(confirmed.stream(), confirmedInSplit.stream())
+                .map(Confirmed::entry)
+                .filter(entry -> has(twin.versions, entry))
+                .forEach(onRetiredTwins::add);
+    }
+
+    void checkHandedOver(HostMachine holder) {
+        for (Entry entry : onRetiredTwins) {
+            log.check(
+                    Rule.HANDED_OVER,
+                    has(holder.versions, entry),
+                    holder.machine.name(),
+                    "lacks record " + entry.id().revealPrefix() + ", which a twin had");
+        }
     }
 
     /** Before and after each step, and often in between. */
@@ -148,8 +172,10 @@ final class Judge {
             if (each.at < startedAt && isOwed) check(Rule.COMPLETE, who, each, has(versions, each.entry), quorum);
         }
         for (Confirmed each : confirmedInSplit) {
-            if (each.at < startedAt && !has(versions, each.entry))
-                log.count(tellsOfBreakSince(each, quorum) ? SPLIT_LOSSES_TOLD : SPLIT_LOSSES_UNTOLD);
+            if (each.at >= startedAt) continue;
+
+            log.count(tellsOfBreakSince(each, quorum) ? SPLIT_TOLD : SPLIT_UNTOLD);
+            if (!has(versions, each.entry)) log.count(SPLIT_LACKED);
         }
     }
 

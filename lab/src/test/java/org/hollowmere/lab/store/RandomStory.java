@@ -22,6 +22,12 @@ final class RandomStory {
         return new RandomStory(seed).steps();
     }
 
+    /** The usual ending switches off every machine but each seat's last, whatever it says. */
+    static List<Step> drawWithTwinsRetired(long seed) {
+        return Stream.concat(draw(seed).stream(), Stream.of(new Step.RetireTwins()))
+                .toList();
+    }
+
     private List<Step> steps() {
         List<Supplier<List<Step>>> faults =
                 new ArrayList<>(List.of(() -> restart(Step.Disk.OLD), this::cutHost, this::cutClient));

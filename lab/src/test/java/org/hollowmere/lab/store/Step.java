@@ -58,4 +58,7 @@ sealed interface Step {
 
     /** Every cut, pause and full disk ends, and every stopped holder of a seat starts. */
     record Heal() implements Step {}
+
+    /** The same, and the operator switches off each ousted twin as soon as its status allows. */
+    record RetireTwins() implements Step {}
 }

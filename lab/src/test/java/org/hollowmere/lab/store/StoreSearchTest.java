@@ -21,7 +21,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The store's fault search. docs/lab.md says how to run many seeds, or to see one. */
 @org.junit.jupiter.api.Tag("slow")
 class StoreSearchTest {
-    private static final Search<Step> SEARCH = new Search<>(RandomStory::draw, StoryRun::run);
+    private static final Search<Step> SEARCH = new Search<>(
+            Boolean.getBoolean("retireTwins") ? RandomStory::drawWithTwinsRetired : RandomStory::draw, StoryRun::run);
 
     private static final List<Step> SPLIT = List.of(
             new Step.CutHost(0, ~0),
@@ -31,6 +32,19 @@ class StoreSearchTest {
             new Step.Twin(1, true),
             new Step.Wait(120_000),
             new Step.Write(0, 1),
+            new Step.Wait(60_000));
+
+    private static final List<Step> OLDER_HALF_CONFIRMS = List.of(
+            new Step.CutHost(0, ~0b11),
+            new Step.CutHost(1, ~0b11),
+            new Step.CutClient(1, ~0b11),
+            new Step.Twin(0, true),
+            new Step.Twin(1, true),
+            new Step.Wait(600_000),
+            new Step.Write(1, 1),
+            new Step.Write(1, 1),
+            new Step.Write(1, 1),
+            new Step.Write(1, 1),
             new Step.Wait(60_000));
 
     /** With a first seed and a count, it searches. With one seed, it prints that story, shrunk if it fails. */
@@ -56,7 +70,7 @@ class StoreSearchTest {
             assertThat(log.findings()).as("seed " + Seeds.of(i)).isEmpty();
             checked.addAll(log.counts().keySet());
         }
-        assertThat(EnumSet.complementOf(EnumSet.of(Judge.Rule.RUNS, Judge.Rule.WARNED)))
+        assertThat(EnumSet.complementOf(EnumSet.of(Judge.Rule.RUNS, Judge.Rule.WARNED, Judge.Rule.HANDED_OVER)))
                 .map(Judge.Rule::name)
                 .isSubsetOf(checked);
     }
@@ -162,27 +176,43 @@ class StoreSearchTest {
         assertThat(log.lines()).anyMatch(line -> line.endsWith("has written [0]: CONFIRMED"));
     }
 
-    /** What only an older twin has is never copied, and it was confirmed after the break that the new twins tell of. */
+    /** Reads have lacked what the older twins confirmed after the break that the new twins tell of. */
     @ParameterizedTest
     @ValueSource(longs = {1, 3, 4})
     void whenItsHalvesHaveMetAReaderIsToldOfABreakSinceTheOlderOneConfirmed(long seed) throws Exception {
-        List<Step> steps = List.of(
-                new Step.CutHost(0, ~0b11),
-                new Step.CutHost(1, ~0b11),
-                new Step.CutClient(1, ~0b11),
-                new Step.Twin(0, true),
-                new Step.Twin(1, true),
-                new Step.Wait(600_000),
-                new Step.Write(1, 1),
-                new Step.Write(1, 1),
-                new Step.Write(1, 1),
-                new Step.Write(1, 1),
-                new Step.Wait(60_000),
-                new Step.Heal(),
-                new Step.Wait(100_000));
+        var steps = new ArrayList<Step>(OLDER_HALF_CONFIRMS);
+        steps.add(new Step.Heal());
+        steps.add(new Step.Wait(100_000));
         Log log = StoryRun.run(seed, steps);
         assertThat(log.findings()).isEmpty();
-        assertThat(log.counts()).containsKey(Judge.SPLIT_LOSSES_TOLD).doesNotContainKey(Judge.SPLIT_LOSSES_UNTOLD);
+        assertThat(log.counts()).containsKey(Judge.SPLIT_TOLD).doesNotContainKey(Judge.SPLIT_UNTOLD);
+    }
+
+    /** The older twins confirm records that only they have, and are switched off once they have heard of the new. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3, 4})
+    void whenItsHalvesHaveMetTheGroupHasWhatTheOlderOneConfirmed(long seed) throws Exception {
+        var steps = new ArrayList<Step>(OLDER_HALF_CONFIRMS);
+        steps.add(new Step.RetireTwins());
+        Log log = StoryRun.run(seed, steps);
+
+        assertThat(log.findings()).isEmpty();
+        assertThat(log.counts()).containsKey(Judge.Rule.HANDED_OVER.name()).doesNotContainKey(Judge.SPLIT_LACKED);
+        assertThat(log.counts().get(Judge.RETIRED_TWINS)).isEqualTo(2);
+    }
+
+    @Test
+    void noDrawnStoryLosesARecordWithATwinThatMayBeSwitchedOff() throws Exception {
+        var checked = new HashSet<String>();
+        for (int i = 1; i <= 100; i++) {
+            List<Step> steps = RandomStory.drawWithTwinsRetired(Seeds.of(i));
+            if (steps.stream().noneMatch(Step.Twin.class::isInstance)) continue;
+
+            Log log = StoryRun.run(Seeds.of(i), steps);
+            assertThat(log.findings()).as("seed " + Seeds.of(i)).isEmpty();
+            checked.addAll(log.counts().keySet());
+        }
+        assertThat(checked).contains(Judge.Rule.HANDED_OVER.name());
     }
 
     @Test

@@ -188,6 +188,7 @@ final class StoryRun {
             }
             case Step.Wait(int millis) -> await(Duration.ofMillis(millis), () -> false);
             case Step.Heal() -> heal();
+            case Step.RetireTwins() -> retireTwins();
         }
     }
 
@@ -261,6 +262,28 @@ final class StoryRun {
             host.machine.disk().setFreeSpace(SimDisk.PLENTY);
         }
         holders().forEach(host -> host.start(network, false));
+    }
+
+    private void retireTwins() throws IOException {
+        heal();
+        for (long since = scheduler.now(); !Futures.hasPassed(RECOVERY, since); await(AUDIT_PERIOD, () -> false)) {
+            for (HostMachine host : hosts) {
+                host.setDuplicated(hasRunningTwin(host));
+                if (!host.isHonest() || !host.mayBeRetiredAsTwin()) continue;
+
+                log.note(host.machine.name(), "is switched off");
+                judge.onRetired(host);
+                host.machine.kill();
+            }
+        }
+        hosts.forEach(host -> host.setDuplicated(false));
+    }
+
+    private boolean hasRunningTwin(HostMachine host) {
+        return hosts.stream()
+                .anyMatch(other -> other != host
+                        && other.machine.isRunning()
+                        && other.key.address().equals(host.key.address()));
     }
 
     private void recover() throws IOException {
@@ -340,6 +363,7 @@ final class StoryRun {
             warnings.removeAll(List.of(HostStatus.Warning.DAMAGE, HostStatus.Warning.VACANT_SEAT));
             if (noLiar)
                 log.check(Judge.Rule.CONVERGES, warnings.isEmpty(), host.machine.name(), "still warns: " + warnings);
+            if (noLiar) judge.checkHandedOver(host);
             checkErased(host, held);
         }
         if (noLiar) log.check(Judge.Rule.CONVERGES, contents.size() == 1, "the hosts", "differ: " + contents);

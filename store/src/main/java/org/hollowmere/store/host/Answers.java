@@ -172,6 +172,14 @@ final class Answers {
                 parts.seat().onFarewell(farewell, parts.network().now());
                 yield new Response.Done();
             }
+            case Request.TakeRecords records -> {
+                Peer from = host.copiedFrom(caller).orElse(null);
+                yield from == null || !serving ? notAllowed : new HandoverReceiver(parts, from).take(records);
+            }
+            case Request.TakeChunk chunk -> {
+                Peer from = host.copiedFrom(caller).orElse(null);
+                yield from == null || !serving ? notAllowed : new HandoverReceiver(parts, from).take(chunk);
+            }
             case Request.Open(byte[] warrant, boolean founding) ->
                 isOperator(caller, warrant) ? open(founding) : notAllowed;
             default -> throw new AssertionError("it is answered in any state");

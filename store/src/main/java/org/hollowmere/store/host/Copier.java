@@ -81,6 +81,7 @@ final class Copier implements AutoCloseable {
     private final Peer peer;
     private final Reads reads;
     private final ChunkCopier chunks;
+    private final Handover handover;
     private final Signal due = Signal.raised();
     private final Signal awaited = new Signal();
     private final AtomicBoolean hasNews = new AtomicBoolean(true);
@@ -122,6 +123,7 @@ final class Copier implements AutoCloseable {
         peer = new Peer(host, address, excess);
         reads = new Reads(host.shelf);
         chunks = new ChunkCopier(host, new Peer(host, address, excess));
+        handover = new Handover(host, new Peer(host, address, excess));
         Platform.current().start(this::repeat);
     }
 
@@ -148,6 +150,10 @@ final class Copier implements AutoCloseable {
         return peer;
     }
 
+    Handover handover() {
+        return handover;
+    }
+
     boolean hasAllChunks() {
         return chunks.hasAll();
     }
@@ -161,6 +167,7 @@ final class Copier implements AutoCloseable {
         closed = true;
         peer.close();
         chunks.close();
+        handover.close();
         wake();
     }
 
@@ -455,10 +462,7 @@ final class Copier implements AutoCloseable {
         List<Writer.Offer> offers =
                 Futures.mapOnAllCores(records, CHECKED_PER_THREAD, bytes -> verify(bytes, doubted, today)).stream()
                         .flatMap(Optional::stream)
-                        .map(entry -> new Writer.Offer(
-                                entry,
-                                peer.admission(
-                                        entry.isTombstone() || entry.floor().isPresent() ? 0 : entry.size())))
+                        .map(entry -> new Writer.Offer(entry, peer.admission(entry)))
                         .toList();
         // A trace may be copied before its record. If this run ends in between, the next must not take the record for
         // gone.

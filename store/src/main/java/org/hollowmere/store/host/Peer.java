@@ -13,6 +13,7 @@ import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,10 @@ final class Peer implements AutoCloseable {
         return Futures.hasPassed(host.network().timeouts().response(), heardAt);
     }
 
+    Policy.Admission admission(Entry entry) {
+        return admission(entry.isTombstone() || entry.floor().isPresent() ? 0 : entry.size());
+    }
+
     /** Copies ignore the policy's quotas, or a host could not catch up with records that others have confirmed. */
     Policy.Admission admission(long bytes) {
         return holdings -> {
@@ -114,6 +119,11 @@ final class Peer implements AutoCloseable {
 
     boolean lacksRoom() {
         return lacksRoom;
+    }
+
+    /** The next call opens a new stream, which may reach another machine with that address. */
+    void reset() {
+        channel.reset();
     }
 
     @Override

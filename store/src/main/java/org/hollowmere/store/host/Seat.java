@@ -191,6 +191,11 @@ final class Seat {
         farewells.onServedClient(view);
     }
 
+    /** Whether it serves, or did so in a split group until it was ousted. */
+    synchronized boolean hasServedLately() {
+        return (serving && run().isPresent()) || farewells.own().isPresent();
+    }
+
     /** What that host should hear: this machine's own if it is ousted, and otherwise one from that host's twin or former. */
     synchronized Optional<Farewell> farewellFor(Address peer) {
         return run().isEmpty() ? farewells.own() : view().runOf(peer).flatMap(it -> farewells.of(it.seating()));

@@ -41,7 +41,7 @@ public record HostStatus(
                 "Another host does not answer. If this one restarts meanwhile, nothing can be confirmed. Start or replace that host."),
         VACANT_SEAT("The group has only two hosts, and stops when either does. Add a third."),
         COPYING_FILES("It is still copying files. Retire no host's disk until it has them."),
-        TWIN("Another machine runs with this host's key. Stop one of them."),
+        TWIN("Another machine runs with this host's key. Stop one of them, once it has no mail left to hand over."),
         REPLACED("It has been replaced. Leave it running until the other hosts have all that it holds."),
         DRAINED(
                 "It has been replaced, and the other hosts have all that they need of it. Switch it off, and erase its disk."),
@@ -57,7 +57,9 @@ public record HostStatus(
         ALONE(
                 "No other host serves, so the group is closed and refuses all mail. Start or replace the other hosts. If they do serve, this machine is cut off: check its network."),
         FULL("It is full, and refuses mail. Free some disk space, raise its quota, or have its mail read."),
-        STALLED("Its disk has not answered for ten seconds, so it confirms nothing. Check the disk.");
+        STALLED("Its disk has not answered for ten seconds, so it confirms nothing. Check the disk."),
+        HANDING_OVER(
+                "It may hold mail that the other hosts lack, and hands that over once they serve. Leave it running until this warning has gone.");
 
         private final String text;
 

@@ -105,6 +105,12 @@ public sealed interface Request {
     /** From an ousted host, or from one that passes it on. */
     record TakeFarewell(Farewell farewell) implements Request {}
 
+    /** From a machine that the host copies from, but may be unable to call. */
+    record TakeRecords(List<byte[]> records) implements Request {}
+
+    /** The same, for a record's next chunk. */
+    record TakeChunk(RecordId id, int index, int keepUntil, byte[] chunk) implements Request {}
+
     /** For the operator: an empty disk is to count as one that has caught up, because the group is new or a loss is accepted. */
     record Open(byte[] warrant, boolean founding) implements Request {}
 
@@ -138,6 +144,8 @@ public sealed interface Request {
             case 14 -> Watch.read(in);
             case 15 -> new Join(Standing.read(in, known));
             case 16 -> new TakeFarewell(Farewell.read(in));
+            case 17 -> new TakeRecords(Encoding.list(in, Entry.MAX_BATCH, _ -> Encoding.longBlob(in, Entry.MAX_BYTES)));
+            case 18 -> new TakeChunk(RecordId.read(in), Encoding.number(in), Encoding.number(in), in.rest());
             default -> throw new Malformed("unknown request");
         };
     }
@@ -184,6 +192,10 @@ public sealed interface Request {
             case FindGone(List<Range.Key> keys) -> Encoding.writeList(out.u8(13), keys, Range.Key::write);
             case Join(Standing standing) -> standing.write(out.u8(15));
             case TakeFarewell(Farewell farewell) -> farewell.write(out.u8(16));
+            case TakeRecords(List<byte[]> records) ->
+                Encoding.writeList(out.u8(17), records, (bytes, _) -> Encoding.writeLongBlob(out, bytes));
+            case TakeChunk(RecordId id, int index, int keepUntil, byte[] chunk) ->
+                out.u8(18).bytes(id.reveal()).u32(index).u32(keepUntil).bytes(chunk);
             case Open(byte[] warrant, boolean founding) ->
                 out.u8(10).blob(warrant).flag(founding);
             case GetStatus(byte[] warrant) -> out.u8(11).blob(warrant);
