@@ -7,7 +7,7 @@
  * into the seat, and then by when they started. A view is the highest known run of each seat.
  *
  * Clients remember nothing and may reach any machine, even a replaced one. Their responses may be late or lost, and a
- * machine that takes no step is paused, cut off or dead. A new host's key comes from a folder that knows of no earlier
+ * machine that takes no step is paused, cut off or dead. So is one that will resume its run from a checkpoint. A new host's key comes from a folder that knows of no earlier
  * change. No host lies, and clocks are right: seats-liar.pml and seats-clocks.pml take those away.
  * The code is org.hollowmere.store.host.Seat and client.Quorum.
  *
@@ -26,6 +26,8 @@
  *   ONE_ANSWER        one host's answer is a read
  *   NO_SYNC           a receipt is given before the record is on the disk
  *   TRUST_DISK        a host that finds its disk in order serves at once
+ *   RESUME_OLD        a run outlasts its process without a look at its disk, as if it had been paused
+ *   LEASED_DONOR      one serving donor is enough where no seat has had two machines, which is all that a lease could show
  *   ONE_DONOR         a host catches up from one other seat
  *   ANY_RECEIPTS      two receipts need not name each other's runs
  *   ANY_ANSWERS       two answers need not name each other's runs
@@ -217,6 +219,8 @@ inline ask(m, d) {
 
 #ifdef ONE_DONOR
 #define ENOUGH(m) (heard[m] != 0)
+#elif defined(LEASED_DONOR)
+#define ENOUGH(m) (heard[m] == OTHERS(m) || machines == 3 && donor[m] && heard[m] != 0 && !unsure[m])
 #else
 #define ENOUGH(m) (heard[m] == OTHERS(m))
 #endif
@@ -423,6 +427,9 @@ end:
     :: d_step { EXISTS(m) && SERVES(m) && confirmed && first != NONE && first != seat[m] && ANSWERS_MATCH(m) && !has[m] ->
         split = IS_SPLIT(m); judge(firstBroken || broken[m]); over = true }
 
+#ifdef RESUME_OLD
+    :: d_step { EXISTS(m) && SERVES(m) && has[m] -> has[m] = false }
+#endif
 #ifdef OPEN_WRITES
     :: d_step { EXISTS(m) && donor[m] && !OUSTED(m) && !confirmed && first != NONE && first != seat[m] && MATCHES(m) ->
         has[m] = true; confirmed = true; drop() }

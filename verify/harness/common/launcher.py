@@ -15,7 +15,7 @@ from common.disks import SCRATCH
 from common.history import note, note_error, save_history
 from common.network import OUTER_NETWORK, ip, isolated, network_namespace
 from common.processes import sh, tied
-from common.routers import every_router
+from common.routers import BOOT_MEMORY, every_router
 from common.settings import HARNESS, args
 from common.suite import Suite, Unisolated
 from common.tasks import spawn, watch_self
@@ -97,6 +97,7 @@ def play_inside(suite: Suite) -> None:
         note_error(args.plan, error)
     for router in every_router:
         router.kill()
+    shutil.rmtree(BOOT_MEMORY, ignore_errors=True)
     for name in SCRATCH:
         shutil.rmtree(args.out / name, ignore_errors=True)
     save_history(args.out)

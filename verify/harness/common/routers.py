@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import time
+import uuid
 from asyncio import sleep
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from pathlib import Path
@@ -18,6 +19,8 @@ from common.history import note, now, span
 from common.knobs import MONOTONIC, WALL, Knobs
 from common.processes import Process, compile_library, hollowmere, launch, sh
 from common.settings import args
+
+BOOT_MEMORY = Path(f"/dev/shm/hollowmere-harness-{uuid.uuid4()}")
 
 every_router: list["RouterProcess"] = []
 
@@ -34,12 +37,14 @@ class RouterProcess:
         self.log: Path = args.out / f"logs/{self.n}-{name}.log"
         self.bootstrap: Path = args.out / "bootstrap"
         self.options: list[object] = []
-        self.environment: dict[str, object] = {}
+        self.memory = BOOT_MEMORY / str(self.n)  # What its machine keeps until a reboot.
+        self.environment: dict[str, object] = {"RUNTIME_DIRECTORY": self.memory}
         self.process: Process | None = None
         self.down: float | None = None  # Since when.
         self.cores: list[int] = []  # If it may use only some.
         self.busy = False  # A fault has claimed it.
         self.dir.mkdir(0o700)
+        self.memory.mkdir(parents=True)
 
     @functools.cached_property
     def knobs(self) -> Knobs:
@@ -103,6 +108,11 @@ class RouterProcess:
         """Like `kill`, but the load goes on while it dies."""
         if process := self._send_kill():
             await asyncio.to_thread(process.wait)
+
+    def reboot(self) -> None:
+        """While it is down."""
+        for file in self.memory.iterdir():
+            file.unlink()
 
     def pause(self) -> None:
         if self.process:
@@ -199,6 +209,7 @@ def cut_power(some: Sequence[RouterProcess]) -> None:
         router.kill()
     for router in some:
         remount_image(router.dir)
+        router.reboot()
     for router in some:
         router.start()
 

@@ -25,11 +25,14 @@ class Router(RouterProcess):
         self.role = role
         self.seat: object = None  # A host's number.
         self.old: list[Path] = []  # Copies of its disk.
+        self.reboots = True  # Whether each start is its machine's too.
         routers.append(self)
 
     def start(self, *options: object, days: int = 0) -> None:
         if (offset := clock_ns(days)) is not None or "knobs" in vars(self):
             self.knobs[WALL] = offset or 0
+        if self.reboots and not self.process:
+            self.reboot()
         super().start("--testnet", *(options or self.role))
 
     def restart(self, *options: object, days: int = 0) -> None:

@@ -100,6 +100,29 @@ async def three_hosts_one_down_others_restart(room: Room) -> None:
     )
 
 
+@story("hosts")
+async def three_hosts_one_down_routers_restart(room: Room) -> None:
+    """Their machines stay up."""
+    one, two, three = await room.open(3)
+    one.reboots = two.reboots = False
+    old = one.snapshot()
+    three.kill()
+    for some in [one], [one, two]:
+        for host in some:
+            host.restart()
+        await sleep(40)
+        tip, inbox = await room.send("s", options=["--no-send-unchecked"]), await room.inbox("Ada")
+        room.claim("T19", confirmed(tip) and whole(inbox, tip), "a tip is confirmed, and a desk reads it", tip, inbox)
+        room.claim("T16", not inbox.says(MAY_HAVE_LOST), "nobody is warned of a loss", inbox)
+    one.come_back(old)
+    await sleep(40)
+    refused = await room.send("t", options=["--no-send-unchecked"])
+    room.claim("T13", refused.code, "but a disk that has gone back is not believed", refused)
+    three.start()
+    await room.settled()
+    room.claim("T1", whole(inbox := await room.inbox("Ada"), tip), "the tip outlasts that", inbox)
+
+
 async def lose_one_of_two_disks(room: Room, seat: int) -> None:
     one, _, three = hosts = await room.open(3)
     three.kill()

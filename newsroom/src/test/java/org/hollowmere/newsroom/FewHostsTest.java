@@ -20,7 +20,21 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("slow")
 class FewHostsTest {
     @Test
-    @ExpectedToFail(value = "journal/bugs/store-gave-up-two-claims.md", withExceptions = AssertionError.class)
+    void aTipIsConfirmedWhileOneHostIsDownAndAnothersRouterHasRestarted(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            newsroom.awaitCaughtUp();
+            newsroom.stop(3);
+            newsroom.stopRouter(2);
+            newsroom.start(2);
+            newsroom.awaitState(2, Standing.State.SERVING);
+
+            newsroom.confirm(newsroom.newSource(), "tip");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/reboot-beside-a-dead-host.md", withExceptions = AssertionError.class)
     void aTipIsConfirmedWhileOneHostIsDownAndAnotherHasRestarted(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.hire("Ada");

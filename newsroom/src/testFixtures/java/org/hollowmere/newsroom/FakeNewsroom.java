@@ -49,6 +49,7 @@ import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.upgrade.Converter;
+import org.hollowmere.store.FakeBootMemory;
 import org.hollowmere.store.FakeTransports;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.client.Assurance;
@@ -60,6 +61,7 @@ import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.host.StoreHost;
+import org.hollowmere.store.platform.BootMemory;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
@@ -90,6 +92,7 @@ final class FakeNewsroom implements AutoCloseable {
     private final Converter converter;
     private final int firstDay;
     private final Map<Integer, NewsroomHost> running = new ConcurrentHashMap<>();
+    private final Map<Integer, FakeBootMemory> memories = new ConcurrentHashMap<>();
     private final List<JournalistStore> desks = new ArrayList<>();
 
     record InMemory(String name, byte[] bytes) implements Attachment {
@@ -178,7 +181,7 @@ final class FakeNewsroom implements AutoCloseable {
     /** The same key on another machine, with an empty disk. It can call, but the first machine still gets all calls. */
     NewsroomHost startDuplicate(int number) throws IOException, Malformed {
         SeatKey key = key(number);
-        var host = new NewsroomHost(root.resolve("duplicate"), key, quota, converter);
+        var host = new NewsroomHost(root.resolve("duplicate"), key, quota, converter, BootMemory.NONE);
         host.start(network.join(key.address()));
         return host;
     }
@@ -190,7 +193,13 @@ final class FakeNewsroom implements AutoCloseable {
         network.services.put(key(number).address(), duplicate);
     }
 
+    /** Switches its machine off. */
     void stop(int number) throws IOException, Malformed {
+        stopRouter(number);
+        memoryOf(number).reboot();
+    }
+
+    void stopRouter(int number) throws IOException, Malformed {
         network.services.remove(key(number).address());
         requireNonNull(running.remove(number)).close();
     }
@@ -513,10 +522,14 @@ final class FakeNewsroom implements AutoCloseable {
     }
 
     private void start(int number, SeatKey key, Path disk, long quota) throws IOException {
-        var host = new NewsroomHost(disk, key, quota, converter);
+        var host = new NewsroomHost(disk, key, quota, converter, memoryOf(number));
         running.put(number, host);
         network.services.put(key.address(), host);
         host.start(network.join(key.address()));
+    }
+
+    private FakeBootMemory memoryOf(int number) {
+        return memories.computeIfAbsent(number, _ -> new FakeBootMemory());
     }
 
     private static List<Holding> holdingsOf(StoreHost host, Selection selection) throws IOException {

@@ -44,6 +44,7 @@ import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.disk.Shelf;
 import org.hollowmere.store.group.Leaving;
 import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.platform.BootMemory;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Listed;
@@ -436,7 +437,8 @@ class MigrationTest {
     void theKeyOfAnotherNewsroomImportsAndErasesNothing() throws Exception {
         copy(2);
         SeatKey other = OldHostKey.parseAny(Files.readString(DATA.resolve("hosts-1/admin/host-1.key")));
-        assertThatThrownBy(() -> new NewsroomHost(root.resolve("host-2"), other, 1L << 30, new NewsroomConverter()))
+        assertThatThrownBy(() -> new NewsroomHost(
+                        root.resolve("host-2"), other, 1L << 30, new NewsroomConverter(), BootMemory.NONE))
                 .hasMessageContaining("this host key");
         assertThat(root.resolve("host-2/host.db")).hasSameBinaryContentAs(DATA.resolve("hosts-2/host-2/host.db"));
         assertThat(Shelf.fileIn(root.resolve("host-2"))).doesNotExist();

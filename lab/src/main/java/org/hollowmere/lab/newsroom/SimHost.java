@@ -15,6 +15,7 @@ import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.platform.BootMemory;
 import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.upgrade.newsroom.NewsroomConverter;
@@ -99,7 +100,8 @@ final class SimHost {
         SimProcess process = machine.launch();
         process.start(() -> {
             try {
-                var host = new NewsroomHost(machine.disk().folder(), key, QUOTA, new NewsroomConverter());
+                var host =
+                        new NewsroomHost(machine.disk().folder(), key, QUOTA, new NewsroomConverter(), BootMemory.NONE);
                 var service = isHonest()
                         ? host
                         : new LyingHost(

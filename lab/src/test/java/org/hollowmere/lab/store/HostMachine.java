@@ -20,6 +20,7 @@ import org.hollowmere.store.disk.Holdings;
 import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.host.StoreHost;
+import org.hollowmere.store.platform.BootMemory;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.store.protocol.Standing;
@@ -45,10 +46,13 @@ final class HostMachine {
     /** The machines that it cannot reach, by their numbers. */
     int cut;
 
+    boolean hasBootMemory;
+
     long quota = 1L << 30;
 
     SimDisk.Image snapshot = SimDisk.Image.EMPTY;
 
+    private byte[] inBootMemory = {};
     private @Nullable StoreHost host;
     private @Nullable SimProcess process;
 
@@ -92,7 +96,13 @@ final class HostMachine {
         started.start(() -> {
             try {
                 Importer.Migration migration = founding ? Importer::found : Importer.Migration.NONE;
-                var opened = new StoreHost(machine.disk().folder(), key, new Mirror(), quota, migration);
+                var opened = new StoreHost(
+                        machine.disk().folder(),
+                        key,
+                        new Mirror(),
+                        quota,
+                        migration,
+                        hasBootMemory ? new Memory(started) : BootMemory.NONE);
                 network.listen(
                         started,
                         key.address(),
@@ -113,11 +123,34 @@ final class HostMachine {
         });
     }
 
+    void losePower() throws IOException {
+        machine.disk().losePower();
+        inBootMemory = new byte[0];
+    }
+
     /** In the host's own process. */
     <T> T ask(Function<StoreHost, T> question) throws IOException {
         var answer = new CompletableFuture<T>();
         requireNonNull(process).start(() -> answer.complete(question.apply(requireNonNull(host))));
         return Futures.await(answer, Duration.ofMinutes(1));
+    }
+
+    private final class Memory implements BootMemory {
+        private final SimProcess owner;
+
+        Memory(SimProcess owner) {
+            this.owner = owner;
+        }
+
+        @Override
+        public byte[] read() {
+            return inBootMemory;
+        }
+
+        @Override
+        public void write(byte[] bytes) {
+            if (owner.isAlive()) inBootMemory = bytes;
+        }
     }
 
     /** Keeps {@link #versions}, so that the judge need not use the disk, where a crash may be waiting. */

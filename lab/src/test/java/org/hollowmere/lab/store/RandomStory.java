@@ -28,6 +28,11 @@ final class RandomStory {
                 .toList();
     }
 
+    static List<Step> drawWithBootMemory(long seed) {
+        return Stream.concat(Stream.of(new Step.HaveBootMemory()), draw(seed).stream())
+                .toList();
+    }
+
     private List<Step> steps() {
         List<Supplier<List<Step>>> faults =
                 new ArrayList<>(List.of(() -> restart(Step.Disk.OLD), this::cutHost, this::cutClient));

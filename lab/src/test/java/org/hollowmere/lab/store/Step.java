@@ -30,6 +30,9 @@ sealed interface Step {
     /** The machine stops, and finds such a disk when it next starts. */
     record Stop(int machine, Disk disk) implements Step {}
 
+    /** Wherever it stands, the story's machines keep a memory from one process to the next, unless they lose power. */
+    record HaveBootMemory() implements Step {}
+
     record Start(int machine) implements Step {}
 
     /** The machine loses power between two disk operations. */

@@ -21,8 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The store's fault search. docs/lab.md says how to run many seeds, or to see one. */
 @org.junit.jupiter.api.Tag("slow")
 class StoreSearchTest {
-    private static final Search<Step> SEARCH = new Search<>(
-            Boolean.getBoolean("retireTwins") ? RandomStory::drawWithTwinsRetired : RandomStory::draw, StoryRun::run);
+    private static final Search<Step> SEARCH = new Search<>(StoreSearchTest::draw, StoryRun::run);
 
     private static final List<Step> SPLIT = List.of(
             new Step.CutHost(0, ~0),
@@ -60,6 +59,14 @@ class StoreSearchTest {
                             Runtime.getRuntime().availableProcessors(),
                             out)));
         StoryRun.run(seed, SEARCH.shrunk(seed)).lines().forEach(out::println);
+    }
+
+    private static List<Step> draw(long seed) {
+        return switch (System.getProperty("stories", "")) {
+            case "retired-twins" -> RandomStory.drawWithTwinsRetired(seed);
+            case "boot-memory" -> RandomStory.drawWithBootMemory(seed);
+            default -> RandomStory.draw(seed);
+        };
     }
 
     @Test

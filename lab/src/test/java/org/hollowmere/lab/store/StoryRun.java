@@ -71,6 +71,7 @@ final class StoryRun {
     private final List<HostMachine> hosts = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
     private final Seed root;
+    private boolean hasBootMemory;
     private int records;
     private long floor = -1;
 
@@ -111,6 +112,7 @@ final class StoryRun {
 
     private void direct(List<Step> steps) {
         try {
+            hasBootMemory = steps.contains(new Step.HaveBootMemory());
             setUp();
             for (Step step : steps) {
                 if (!(step instanceof Step.Wait)) log.note("step", step);
@@ -187,6 +189,7 @@ final class StoryRun {
                 else host(machine).machine.setWallClockError(Duration.ofHours(hours));
             }
             case Step.Wait(int millis) -> await(Duration.ofMillis(millis), () -> false);
+            case Step.HaveBootMemory() -> {}
             case Step.Heal() -> heal();
             case Step.RetireTwins() -> retireTwins();
         }
@@ -205,7 +208,7 @@ final class StoryRun {
         SimDisk of = host.machine.disk();
         switch (disk) {
             case INTACT -> {}
-            case POWER_CUT -> of.losePower();
+            case POWER_CUT -> host.losePower();
             case OLD -> of.restore(host.snapshot);
             case EMPTY -> of.restore(SimDisk.Image.EMPTY);
             case FLIPPED_BIT -> flipABit(Shelf.fileIn(of.folder()));
@@ -419,6 +422,7 @@ final class StoryRun {
 
     private HostMachine add(SeatKey key, List<LyingHost.Lie> lies) {
         hosts.add(new HostMachine(newMachine("host " + hosts.size()), key, lies));
+        hosts.getLast().hasBootMemory = hasBootMemory;
         return hosts.getLast();
     }
 

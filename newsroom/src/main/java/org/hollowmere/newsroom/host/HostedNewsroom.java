@@ -19,7 +19,11 @@ public final class HostedNewsroom {
         SeatKey key = HostedStore.readKey(keyFile, NewsroomRecord.PURPOSE, converter::parseHostKey);
         Path folder = data.root().resolve("newsroom");
         return HostedStore.run(
-                folder, key, loop, () -> new NewsroomHost(folder, key, quotaBytes, converter), (host, network) -> {
+                folder,
+                key,
+                loop,
+                memory -> new NewsroomHost(folder, key, quotaBytes, converter, memory),
+                (host, network) -> {
                     // Anyone with the invitation can look a host up, and must not learn when a tip came.
                     network.hideIncomingTransfers();
                     host.start(network);

@@ -14,6 +14,7 @@ import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.upgrade.Converter;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.host.StoreHost;
+import org.hollowmere.store.platform.BootMemory;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Signal;
@@ -60,10 +61,11 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private boolean sweepFailed;
 
     /** Quick at any size. It fails if the folder is another newsroom's or another version's. */
-    public NewsroomHost(Path folder, SeatKey key, long quota, Converter converter) throws IOException {
+    public NewsroomHost(Path folder, SeatKey key, long quota, Converter converter, BootMemory memory)
+            throws IOException {
         policy = new NewsroomPolicy(key, quota, this::onChange);
         old = converter.openHost(folder, NewsroomId.of(key.view().group()));
-        store = new StoreHost(folder, key, policy, quota, old::importMail);
+        store = new StoreHost(folder, key, policy, quota, old::importMail, memory);
     }
 
     /** Once the transport, which has this host's address, is ready. */

@@ -4,18 +4,23 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.store.SmallFiles;
+import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.platform.BootMemory;
+import org.hollowmere.store.platform.TmpfsMemory;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.hollowmere.store.rpc.StreamNetwork;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.Suite;
 import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
 import org.slf4j.LoggerFactory;
@@ -33,7 +38,7 @@ public final class HostedStore {
 
     @FunctionalInterface
     public interface Opener<H> {
-        H open() throws IOException;
+        H open(BootMemory memory) throws IOException;
     }
 
     /** The key must have that {@link SeatKey#purpose}. */
@@ -64,10 +69,15 @@ public final class HostedStore {
     public static StoreHost open(
             Path folder, SeatKey key, Policy policy, long quotaBytes, RouterLoop loop, Consumer<RpcTransport> onOnline)
             throws Problem {
-        return run(folder, key, loop, () -> new StoreHost(folder, key, policy, quotaBytes), (host, network) -> {
-            host.start(network);
-            onOnline.accept(network);
-        });
+        return run(
+                folder,
+                key,
+                loop,
+                memory -> new StoreHost(folder, key, policy, quotaBytes, Importer.Migration.NONE, memory),
+                (host, network) -> {
+                    host.start(network);
+                    onOnline.accept(network);
+                });
     }
 
     /** The same, for a service that wraps a {@link StoreHost}. */
@@ -75,7 +85,7 @@ public final class HostedStore {
             Path folder, SeatKey key, RouterLoop loop, Opener<H> opener, BiConsumer<H, StreamNetwork> start)
             throws Problem {
         try {
-            H host = opener.open();
+            H host = opener.open(TmpfsMemory.open(memoryName(key)));
             var network = new StreamNetwork(loop, key.seed(), new StreamServer(loop, host));
             var _ = network.ready().thenRun(() -> {
                 LoggerFactory.getLogger("store").info("The {} host is online", key.purpose());
@@ -95,5 +105,10 @@ public final class HostedStore {
                     "The router's limits leave no room for the " + key.purpose() + " host.",
                     "Raise --max-addresses or --max-tunnels.");
         }
+    }
+
+    /** Other users can list it, and must not learn the host's address. */
+    private static String memoryName(SeatKey key) {
+        return "hollowmere-" + HexFormat.of().formatHex(Suite.derive(key.seed().reveal(), "store checkpoint"), 0, 16);
     }
 }

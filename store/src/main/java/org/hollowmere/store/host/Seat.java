@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a host serves, as verify/models/seats.pml does. Every run begins by distrusting its disk. It serves once it
- * has copied from each other seat twice over, all in one view. Any thread may use it. It never takes the disk's lock.
+ * has copied from each other seat twice over, all in one view. A {@link Checkpoint} lets a run outlast its process. Any thread may use it. It never takes the disk's lock.
  */
 final class Seat {
     /** One asking of all the other seats. A change of view begins the first again. */
@@ -52,6 +52,7 @@ final class Seat {
     private final SeatKey key;
     private final Address address;
     private final ViewFile views;
+    private final Checkpoint checkpoint;
     private final Runnable onChange;
     private @Nullable Run own;
     private Round round;
@@ -61,6 +62,9 @@ final class Seat {
     private boolean serving;
     private boolean isVouchedFor;
     private @Nullable Break lastBreak;
+
+    /** The network's time, as it was last given. */
+    private long aliveAt;
 
     /** Minus the time of the founding, or 0 if that is not known. */
     private long founding;
@@ -77,8 +81,9 @@ final class Seat {
     /** The view in which it caught up from hosts that were all founding. */
     private @Nullable View foundedIn;
 
-    Seat(SeatKey key, ViewFile views, Runnable onChange) {
+    Seat(SeatKey key, ViewFile views, Checkpoint checkpoint, Runnable onChange) {
         this.key = key;
+        this.checkpoint = checkpoint;
         this.views = views;
         this.onChange = onChange;
         address = key.address();
@@ -107,6 +112,7 @@ final class Seat {
         doubts.onLearnt(before, view(), lastBreak != null);
         round = new Round(view(), false);
         onChange.run();
+        saveCheckpoint();
     }
 
     /** Another host has answered this one, or has asked to catch up from it. That may end its run, as {@link Doubts} says. */
@@ -116,8 +122,10 @@ final class Seat {
         if (standing.state() == Standing.State.SERVING)
             views.meet(view().runOf(peer).stream().toList());
         doubts.onHeard(run, view(), peer, standing);
+        saveCheckpoint();
         if (!serving || !doubts.needNewRun(run)) return;
         stop();
+        checkpoint.clear();
         onChange.run();
     }
 
@@ -141,11 +149,45 @@ final class Seat {
     /** Begins a run, above all that are known of its key. Without a seat, it only gives to those who have one. */
     synchronized void start(long now, Trust ofDisk) throws IOException {
         stop();
+        checkpoint.clear();
+        aliveAt = now;
         trust = ofDisk;
         Run run = view().runOf(address).map(last -> last.next(key.seed(), now)).orElse(null);
         assert run == null || run.compareTo(view().runOf(address).orElseThrow()) > 0;
         if (run != null) learn(view().with(List.of(run)));
         own = run;
+    }
+
+    /** Whether the run of this machine's last process still has the seat, and nothing of it has been lost. */
+    synchronized boolean mayResume(long now, Trust ofDisk) {
+        if (own != null || ofDisk != Trust.USED) return false;
+
+        View saved = checkpoint.resumable(now).map(Checkpoint.RunState::shown).orElse(null);
+        return saved != null
+                && saved.runOf(address).isPresent()
+                && saved.runOf(address).equals(view().merge(saved).runOf(address));
+    }
+
+    /** Serves on in that run, as after a pause. */
+    synchronized boolean resume(long now, Trust ofDisk) throws IOException {
+        if (!mayResume(now, ofDisk)) return false;
+
+        Checkpoint.RunState saved = checkpoint.resumable(now).orElseThrow();
+        learn(saved.shown());
+        own = view().runOf(address).orElseThrow();
+        trust = ofDisk;
+        aliveAt = now;
+        lastBreak = saved.unbrokenSince() > 0 ? Break.of(saved.unbrokenSince(), 0) : null;
+        founding = Math.min(0, saved.unbrokenSince());
+        doubts.onLearnt(saved.shown(), view(), lastBreak != null);
+        caughtUp = serving = true;
+        saveCheckpoint();
+        return true;
+    }
+
+    /** Before anyone else can act on the change. */
+    private void saveCheckpoint() throws IOException {
+        if (serving) checkpoint.save(new Checkpoint.RunState(doubts.shown(view()), unbrokenSince(), aliveAt));
     }
 
     synchronized void stop() {
@@ -182,8 +224,10 @@ final class Seat {
         if (awaits(donor)) donorsBreaks.put(donor, Break.of(standing.unbrokenSince(), millis));
     }
 
-    synchronized void onTime(long now) {
+    synchronized void onTime(long now) throws IOException {
+        aliveAt = now;
         if (lastBreak != null) lastBreak.onTime(now);
+        saveCheckpoint();
         if (run().isEmpty()) farewells.onOusted(view(), now);
     }
 
@@ -202,12 +246,13 @@ final class Seat {
     }
 
     /** What the two halves of a split group confirmed may not have come together. No group splits without a break. */
-    synchronized void onFarewell(Farewell farewell, long now) {
+    synchronized void onFarewell(Farewell farewell, long now) throws IOException {
         farewells.keep(farewell, view());
         if (!serving || lastBreak == null || farewell.servedUntil() <= lastBreak.dated()) return;
         if (run().filter(it -> farewell.isFor(it.seating())).isEmpty()) return;
         lastBreak = Break.of(farewell.servedUntil(), 0);
         lastBreak.onTime(now);
+        saveCheckpoint();
     }
 
     /**
@@ -312,6 +357,7 @@ final class Seat {
         views.meet(view().runs());
         serving = true;
         gone = List.of();
+        saveCheckpoint();
         return true;
     }
 

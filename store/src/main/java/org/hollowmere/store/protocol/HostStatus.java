@@ -38,7 +38,7 @@ public record HostStatus(
         CLOSED(
                 "Too many hosts have empty disks. Found the group if it is new. If not, bring a disk back, or accept the loss."),
         SILENT_PEER(
-                "Another host does not answer. If this one restarts meanwhile, nothing can be confirmed. Start or replace that host."),
+                "Another host does not answer. If this machine reboots meanwhile, nothing can be confirmed. Start or replace that host."),
         VACANT_SEAT("The group has only two hosts, and stops when either does. Add a third."),
         COPYING_FILES("It is still copying files. Retire no host's disk until it has them."),
         TWIN("Another machine runs with this host's key. Stop one of them, once it has no mail left to hand over."),

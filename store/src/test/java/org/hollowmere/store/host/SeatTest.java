@@ -3,11 +3,14 @@ package org.hollowmere.store.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.store.FakeBootMemory;
+import org.hollowmere.store.disk.Fingerprint;
 import org.hollowmere.store.disk.Trust;
 import org.hollowmere.store.group.Run;
 import org.hollowmere.store.group.SeatKey;
@@ -21,6 +24,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whom a host copies from, and against whom its lack of an overdue record counts. */
 class SeatTest {
+    private static final Fingerprint DISK = new Fingerprint(1, 1, 1);
+
+    private final FakeBootMemory memory = new FakeBootMemory();
     private final Seed root = new Seed(new byte[Seed.SIZE]);
     private final List<SeatKey> keys = SeatKey.found("test", root, 3);
     private final View all = keys.getFirst().view();
@@ -96,12 +102,43 @@ class SeatTest {
         assertThat(seat.standing(true, 0).view().runs()).contains(twin);
     }
 
+    @Test
+    void aResumedRunKeepsItsBreakItsDoubtsAndItsViewThoughTheViewsFileIsLost() throws Exception {
+        Seat before = serving(keys.getFirst(), Standing.State.CATCHING_UP, 1000);
+        Run doubted = all.runs().get(1).next(keys.get(1).seed(), 500);
+        before.learn(all.with(List.of(doubted)));
+        Standing shown = before.standing(true, 0);
+        Files.delete(folder.resolve("view"));
+
+        Seat after = open(keys.getFirst(), keys.getFirst().view());
+        assertThat(after.resume(1000, Trust.USED)).isTrue();
+        after.learn(all.with(List.of(doubted)));
+
+        assertThat(shown.view().runs()).doesNotContain(doubted);
+        assertThat(after.standing(true, 0)).isEqualTo(shown);
+    }
+
+    @Test
+    void aRunIsNotResumedOnceATwinOrANewRunHasBegun() throws Exception {
+        SeatKey key = keys.getFirst();
+        Run first = serving(key, Standing.State.SERVING, 1000).run().orElseThrow();
+        Seat restarted = open(key, key.view());
+        assertThat(restarted.mayResume(1000, Trust.USED)).isTrue();
+
+        restarted.learn(all.with(List.of(first.next(key.seed(), 1500))));
+        assertThat(restarted.mayResume(1000, Trust.USED)).isFalse();
+
+        restarted.start(2000, Trust.USED);
+        Files.delete(folder.resolve("view"));
+        assertThat(open(key, key.view()).mayResume(2000, Trust.USED)).isFalse();
+    }
+
     /** An old folder replaces it as seized, and then replaces that successor before any host has heard. */
     @Test
     void aSeizedHolderIsNotTakenForOverlooked() throws Exception {
         Seats present =
                 Seats.of(all).numberedAbove(9).replace("test", root, 1, false).seats();
-        var seat = new Seat(keys.getFirst(), new ViewFile(folder.resolve("view"), present.planned()), () -> {});
+        var seat = open(keys.getFirst(), present.planned());
         Seats old = Seats.of(all).replace("test", root, 1, true).seats();
         for (int times = 0; times < 2; times++)
             old = old.replace("test", root, 1, false).seats();
@@ -122,8 +159,14 @@ class SeatTest {
                 .containsExactly(added.planned().hosts().getLast());
     }
 
+    private Seat open(SeatKey key, View known) throws IOException {
+        var checkpoint = new Checkpoint(memory, known);
+        checkpoint.onChange(DISK, DISK);
+        return new Seat(key, new ViewFile(folder.resolve("view"), known), checkpoint, () -> {});
+    }
+
     private Seat restarted(SeatKey key) throws IOException {
-        var seat = new Seat(key, new ViewFile(folder.resolve("view"), key.view()), () -> {});
+        var seat = open(key, key.view());
         seat.start(2000, Trust.USED);
         return seat;
     }
@@ -135,7 +178,7 @@ class SeatTest {
     }
 
     private Seat caughtUp(SeatKey key, Standing.State donors, long now) throws IOException {
-        var seat = new Seat(key, new ViewFile(folder.resolve("view"), key.view()), () -> {});
+        var seat = open(key, key.view());
         seat.start(now, Trust.EMPTY);
         Run run = seat.run().orElseThrow();
         for (int rounds = 0; rounds < 2; rounds++) {

@@ -1,0 +1,40 @@
+package org.hollowmere.store.disk;
+
+import java.io.IOException;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/** Sums over a disk's rows, which tell it from any earlier copy of itself that had other records. */
+public record Fingerprint(long rows, long positions, long ids) {
+    static final Fingerprint EMPTY = new Fingerprint(0, 0, 0);
+
+    /** Hears of each change under the disk's lock, before anyone can see that change. */
+    @FunctionalInterface
+    public interface Witness {
+        Witness NONE = (_, _) -> {};
+
+        /** From now on the disk has one of these two. They differ while a commit is under way. */
+        void onChange(Fingerprint before, Fingerprint after) throws IOException;
+    }
+
+    public static Fingerprint read(WireReader in) throws Malformed {
+        return new Fingerprint(in.i64(), in.i64(), in.i64());
+    }
+
+    public void write(WireWriter out) {
+        out.i64(rows).i64(positions).i64(ids);
+    }
+
+    Fingerprint with(Row row) {
+        return new Fingerprint(rows + 1, positions + row.position(), ids + idOf(row));
+    }
+
+    Fingerprint without(Row row) {
+        return new Fingerprint(rows - 1, positions - row.position(), ids - idOf(row));
+    }
+
+    private static long idOf(Row row) {
+        return Row.crc(row.id().reveal()) + row.version();
+    }
+}
