@@ -15,6 +15,9 @@ Nothing is lost or misreported in either. A cure would change [the store's quoru
 
 ## Can a restarted host confirm while the third is down?
 
+The argument below missed that a machine's memory outlasts its processes. T19 is [cured for a router's restart](restart-beside-a-dead-host.md), and [open for a reboot](reboot-beside-a-dead-host.md).
+The status above is T54's: of two hosts, one that does not answer leaves one disk, and a confirmation means two.
+
 Tried in the model: the receipt of a host that is catching up confirms a write, and reads still wait (`seats.pml` with `-DOPEN_WRITES -DSPARES=1 -DSTARTS=2`). A read then lacks a confirmed record with no double fault.
 
 Letting the serving peer vouch for the restarted disk fails too, as does any other rule between those two. Host A serves, B has restarted, and C is silent.
