@@ -56,6 +56,8 @@ The machine itself can give that proof, as long as it has not rebooted: a lock s
 | An hour at most | A host that serves on an old roster or with overdue letters should be rare, and it bounds the snapshots that can deceive |
 | `RuntimeDirectory` under systemd | The unit's `RemoveIPC` empties `/dev/shm` at each stop |
 
+The first version had a bug, which the store's search found at its 44th seed. A host that a twin had ousted went on saving its view, and its next process resumed the twin's run.
+
 ## Not built: an orderly reboot
 
 B could hand its checkpoint to A as it stops, and A give it back once. That is unsafe by itself: B starts, lets A be replaced, goes back to the disk of that stop, and reaches only the old A.

@@ -187,7 +187,10 @@ final class Seat {
 
     /** Before anyone else can act on the change. */
     private void saveCheckpoint() throws IOException {
-        if (serving) checkpoint.save(new Checkpoint.RunState(doubts.shown(view()), unbrokenSince(), aliveAt));
+        if (!serving) return;
+
+        if (run().isEmpty()) checkpoint.clear();
+        else checkpoint.save(new Checkpoint.RunState(doubts.shown(view()), unbrokenSince(), aliveAt));
     }
 
     synchronized void stop() {

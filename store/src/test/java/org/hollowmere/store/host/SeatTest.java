@@ -133,6 +133,15 @@ class SeatTest {
         assertThat(open(key, key.view()).mayResume(2000, Trust.USED)).isFalse();
     }
 
+    @Test
+    void anOustedHostDoesNotResumeItsTwinsRun() throws Exception {
+        SeatKey key = keys.getFirst();
+        Seat ousted = serving(key, Standing.State.SERVING, 1000);
+        ousted.learn(all.with(List.of(ousted.run().orElseThrow().next(key.seed(), 1500))));
+
+        assertThat(open(key, key.view()).mayResume(1000, Trust.USED)).isFalse();
+    }
+
     /** An old folder replaces it as seized, and then replaces that successor before any host has heard. */
     @Test
     void aSeizedHolderIsNotTakenForOverlooked() throws Exception {
