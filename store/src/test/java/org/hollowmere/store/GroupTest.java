@@ -34,6 +34,7 @@ import org.hollowmere.store.group.Run;
 import org.hollowmere.store.group.Seats;
 import org.hollowmere.store.group.Warrant;
 import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.store.protocol.Request;
@@ -42,6 +43,7 @@ import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.rpc.Timeouts;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -216,6 +218,32 @@ class GroupTest {
         assertThat(readAll(THREE)).containsExactlyInAnyOrder(SampleRecords.id(1), SampleRecords.id(2));
         assertThat(client.check(List.of(SampleRecords.id(2)), THREE).whole(0).assurance())
                 .isEqualTo(Assurance.ALL);
+    }
+
+    /** The hosts cannot call each other, so the client must carry the new run from one to the other. */
+    @Test
+    void aHostThatIsDownDoesNotCutShortTheWaitForOneThatIsLearningTheView() throws Exception {
+        Duration never = Duration.ofHours(1);
+        Duration retry = group.network.timeouts.retry();
+        Address caller = client.network().address();
+        group.kill(0);
+        Polling.await("a suspicion", () -> {
+            var _ = client.greet(Patience.all(Duration.ofSeconds(1)));
+            return client.isSuspected(group.address(0));
+        });
+        var callsOfThird = new AtomicInteger();
+        group.network.timeouts = new Timeouts(retry, never, never, never);
+        group.network.tap = (from, to, _) -> {
+            if (!from.equals(caller)) throw new IOException("cut off");
+            if (to.equals(group.address(2)) && callsOfThird.incrementAndGet() > 1)
+                Futures.sleep(retry.multipliedBy(10));
+        };
+        group.restart(1);
+        group.awaitState(1, Standing.State.CATCHING_UP);
+
+        Quorum quorum = client.greet(new Patience(Assurance.TWO_HOSTS, Assurance.ONE_HOST, Duration.ofMinutes(2)));
+
+        assertThat(quorum.assurance()).isEqualTo(Assurance.TWO_HOSTS);
     }
 
     @Test

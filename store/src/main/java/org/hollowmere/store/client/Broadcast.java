@@ -44,6 +44,13 @@ final class Broadcast<T> {
         @Nullable
         T value;
 
+        /** The client's view when it last asked, and when it asked for the last answer. */
+        @Nullable
+        View sentView;
+
+        @Nullable
+        View answeredView;
+
         Refusal failure = Refusal.of(Refusal.Reason.UNREACHABLE);
         boolean hasRefusedARecord;
         long endedAt;
@@ -130,8 +137,18 @@ final class Broadcast<T> {
         List<Address> silent =
                 open.stream().filter(host -> attempt(host).standing == null).toList();
         boolean isBrief = silent.stream().allMatch(group::isSuspected)
-                && (!silent.isEmpty() || heard.isAtLeast(Assurance.CONFIRMED));
+                && (heard.isAtLeast(Assurance.CONFIRMED)
+                        || (!silent.isEmpty() && open.stream().noneMatch(this::hasYetToHearOfView)));
         return isBrief ? timeouts.retry().multipliedBy(2) : timeouts.straggler();
+    }
+
+    /** It has answered, and will match the others once it has been asked again. That takes a retry, a round trip and a sync. */
+    private boolean hasYetToHearOfView(Address host) {
+        Attempt<T> attempt = attempt(host);
+        return attempt.standing != null
+                && !group.isSuspected(host)
+                && !group.view().equals(attempt.standing.view())
+                && !group.view().equals(attempt.answeredView);
     }
 
     private void sendIfDue(Address host) {
@@ -139,6 +156,7 @@ final class Broadcast<T> {
         if (attempt.call != null || (attempt.tries > 0 && !Futures.hasPassed(timeouts.retry(), attempt.endedAt)))
             return;
         attempt.tries++;
+        attempt.sentView = group.view();
         attempt.call = group.channel(host).send(request.apply(host));
         var _ = attempt.call.done().whenComplete((_, _) -> answered.raise());
     }
@@ -151,6 +169,7 @@ final class Broadcast<T> {
         try {
             HostChannel.Answer answer = call.await(Duration.ZERO);
             attempt.standing = answer.standing();
+            attempt.answeredView = attempt.sentView;
             attempt.value = null;
             attempt.hasRefusedARecord = answer.response() instanceof Response.Holdings(List<Holding> each)
                     && each.stream().anyMatch(it -> it.refusal().isPresent());
