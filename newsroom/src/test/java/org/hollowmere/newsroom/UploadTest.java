@@ -50,6 +50,9 @@ class UploadTest {
     void filesAreSentOnceForThreeHostsAndTwoJournalists(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             List<JournalistStore> desks = List.of(newsroom.hire("Ada"), newsroom.hire("Ben"));
+            // An upload rightly sends chunks again to another host if one pauses, as any may on a busy machine.
+            Duration never = Duration.ofHours(1);
+            newsroom.network.timeouts = new Timeouts(newsroom.network.timeouts.retry(), never, never, never);
             onChunk(newsroom, (_, _) -> {});
             SourceKeys source = newsroom.newSource();
             assertThat(newsroom.send(source, "", FILE)).isGreaterThanOrEqualTo(2);

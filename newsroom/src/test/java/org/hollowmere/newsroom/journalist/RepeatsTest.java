@@ -26,10 +26,14 @@ class RepeatsTest {
                 IntStream.range(0, 5_000).mapToObj(n -> tip(n, n + 1, longest)).toList();
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-        long before = threads.getCurrentThreadAllocatedBytes();
+        // The first call also loads classes and links lambdas, which allocates megabytes.
         assertThat(Repeats.in(thread).size()).isEqualTo(thread.size());
-        assertThat((threads.getCurrentThreadAllocatedBytes() - before) / thread.size())
-                .isLessThan(2_000);
+
+        long before = threads.getCurrentThreadAllocatedBytes();
+        var _ = Repeats.in(thread);
+        long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+
+        assertThat(allocated / thread.size()).isLessThan(2_000);
     }
 
     @Test
