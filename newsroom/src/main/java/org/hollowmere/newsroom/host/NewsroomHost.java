@@ -80,12 +80,14 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     /** What the operator should put right. */
     public List<String> warnings() {
+        if (store.isStalled()) return OperatorWarnings.STALLED;
+
         return warnings.current(store.standing().state() != Standing.State.OUSTED && !isCaughtUp());
     }
 
     /** As of the last minute or so. Empty until the host has started and knows the date. */
     public Optional<NewsroomStatus> status() {
-        return status;
+        return status.map(last -> store.isStalled() ? last.withTrouble() : last);
     }
 
     @Override

@@ -217,6 +217,11 @@ public final class NewsroomPolicy implements Policy {
     }
 
     @Override
+    public boolean isFull(Holdings holdings) throws IOException {
+        return !Usage.of(quota, holdings).hasRoomForLetter(quota);
+    }
+
+    @Override
     public int percentFull(Holdings holdings, long quota) throws IOException {
         return Usage.of(quota, holdings).percent();
     }

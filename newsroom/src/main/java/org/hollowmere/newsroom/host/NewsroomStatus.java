@@ -18,6 +18,10 @@ public record NewsroomStatus(
         OptionalInt daysToFirstUnseenExpiry) {
     static final int EXPIRY_WARNING_DAYS = 7;
 
+    NewsroomStatus withTrouble() {
+        return new NewsroomStatus(state, true, caughtUp, percentFull, rosterDaysLeft, daysToFirstUnseenExpiry);
+    }
+
     public boolean isUnseenMailExpiring() {
         return daysToFirstUnseenExpiry.orElse(Integer.MAX_VALUE) <= EXPIRY_WARNING_DAYS;
     }

@@ -22,6 +22,8 @@ final class OperatorWarnings {
     private static final String NO_SEAT =
             "The newsroom host's key is from an earlier version. Keep it running. It takes up its work after `hollowmere newsroom migrate` and `publish`.";
 
+    static final List<String> STALLED = List.of(describe(HostStatus.Warning.STALLED));
+
     private volatile List<String> current = List.of();
 
     /** The rest may be a little old, but operators replace disks by this one. */
@@ -65,7 +67,7 @@ final class OperatorWarnings {
             case CATCHING_UP, SILENT_PEER, ALONE ->
                 " `hollowmere newsroom replace-host` replaces one that is gone for good.";
             case VACANT_SEAT -> " If `hollowmere newsroom show` lists none, `add-host` makes its key.";
-            case NEARLY_FULL, NO_ROOM_TO_COPY ->
+            case FULL, NEARLY_FULL, NO_ROOM_TO_COPY ->
                 " The quota is --newsroom-quota-mib. Journalists can also delete what they have read."
                         + " If junk has filled it, let every desk fetch, and then publish `hollowmere newsroom renew --release-overdue`.";
             default -> "";

@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom.host;
 
 import java.io.IOException;
+import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.store.disk.Holdings;
 import org.hollowmere.store.record.Tag;
@@ -40,6 +41,11 @@ record Usage(Space files, Space letters) {
 
     static long diskForLetters(long quota) {
         return Math.min(quota / LETTERS_SHARE, DISK_FOR_LETTERS);
+    }
+
+    /** For one of the longest text, unless that is a good part of a tiny quota. */
+    boolean hasRoomForLetter(long quota) {
+        return letters.fits(Math.min(Letter.MAX_TEXT_BYTES, quota / LETTERS_SHARE / 4));
     }
 
     Space of(Tag account) {
