@@ -15,7 +15,7 @@ Two runs once showed failures or long waits that nobody has explained, and two m
 | [Receipts never came](../measurements/small-network-on-real-processes.md) for over 100 s | Not seen again. `verify/audit/small --quick`, seeds 116 and 119 in both modes, kept every rule and failed none of 2,335. Two mended bugs look the same from outside |
 | [21 failures in one `unsteady`](../decisions/smaller-receipts.md), all `no_capacity` | Reproduced in kind. That command in the simulator, on three commits, refused 0, 25, 0 and 22 of 52,546 with `no_capacity`, failed none otherwise, and broke no promise. Relays there refuse over half of all builds. A later run was traced: its 25 were the messages of five new streams, on two destinations. `StreamBacklog` refused them after 4 to 30 s, as it is meant to when half of the tunnels have a queue. But a destination that seldom opens streams takes any request for a surge, and these were held to one stream in 12 to 83 s |
 | [Memory rose by 1 MB an hour](../decisions/quiet-links-and-quick-acks.md) | Explained, below |
-| `LossWarningTest.butSuchATipRaisesNoneIfTheOtherHostCatchesUpFirst` failed with `catching_up`, on a machine with five times as much load as cores | **Open.** It then passed 150 runs on four busy cores. A sibling failed so once more, at ten times: in `visitWithoutTheEarlierTip`, the visit's directory was not conclusive, after 3.7 s. So the third host either had stopped serving, or was given only the brief grace |
+| `LossWarningTest.butSuchATipRaisesNoneIfTheOtherHostCatchesUpFirst` failed with `catching_up`, on a machine with five times as much load as cores | **[Probably mended](short-wait-for-a-host-that-learns-the-view.md).** It then passed 150 runs on four busy cores. A sibling failed so once more, at ten times: in `visitWithoutTheEarlierTip`, the visit's directory was not conclusive, after 3.7 s. So the third host either had stopped serving, or was given only the brief grace |
 | [A chat took 27 s to show its backlog](../reviews/mail-and-new-clients-on-real-processes.md), against R90, in `drops chat --seed 270112` at 27d5c07bd | **Open.** Three networks shared its four cores. Alone, the same seed was kept, with smaller backlogs. Nothing came for 10 s after `open`, which fits [a wait for the third host](first-mail-waits-for-a-silent-host.md) |
 | A disk whose 24 saved guards are all gone | Explained and mended, as F1 |
 

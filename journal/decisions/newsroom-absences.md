@@ -5,10 +5,9 @@
 **Chosen.** `lab newsroom --absences` takes a seed's usual story, and puts one to three absences of 2 to 730 days between any of its steps. In half of the stories another falls seconds after an upload has begun.
 It is a switch, so that the seeds in tests and in this journal keep their stories.
 
-**Measured.** Seeds 1 to 120, once, simulated, with those cures in: 47,716 checks that a letter was kept, and none failed. One seed broke a rule.
+**Measured.** Seeds 1 to 120, once, simulated, with those cures in: 47,716 checks that a letter was kept, and none failed. One seed, 23, [found a bug](../bugs/paused-host-stops-its-upkeep.md).
 
 **Left to do.**
 
-- Seed 23, with two hosts and 295 days of absences: a host still said that no other serves, twelve minutes after the faults had ended, though the next tip was confirmed. It has not been shrunk, and its cause is unknown. It has no test, since later changes to the store may have moved the seed.
 - The search was not run with the cures taken out, so it is not known to find those two bugs.
 - `./check` runs no batch with absences.

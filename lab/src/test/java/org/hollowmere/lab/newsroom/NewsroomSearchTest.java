@@ -40,6 +40,11 @@ class NewsroomSearchTest {
     }
 
     @Test
+    void aHostThatWasSuspendedDuringItsUpkeepGoesOnWithIt() throws Exception {
+        assertThat(StoryRun.run(RandomStory.drawWithAbsences(23)).findings()).isEmpty();
+    }
+
+    @Test
     void aJumpOfTheNetworksTimeDuringAMoveIsNotBlamedOnItsSteps() throws Exception {
         assertThat(StoryRun.run(RandomStory.draw(12_500_049)).findings()).isEmpty();
     }

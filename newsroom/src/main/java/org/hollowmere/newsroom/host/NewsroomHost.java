@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.host;
 
+import java.time.Duration;
+import java.util.Collections;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger("host");
 
-    /** Counting the unfetched mail takes at most one part in so many of the time. */
+    /** Counting the unfetched mail takes at most one part in so many of the time, unless the warnings would then be over a minute old. */
     private static final int REST_FACTOR = 10;
 
     /** Junk from before any present desk was made is never marked as fetched, and must not be reported for ever. */
@@ -134,8 +136,9 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                     hasChanged.set(true);
                     LOG.debug("Cannot check the newsroom host: {}", e.getMessage());
                 }
-                Platform.current()
-                        .sleep(timeouts.retry().plus(Futures.since(began).multipliedBy(REST_FACTOR)));
+                // A machine that was paused meanwhile has not worked for all that time.
+                Duration rest = Futures.since(began).multipliedBy(REST_FACTOR);
+                Platform.current().sleep(timeouts.retry().plus(Collections.min(List.of(rest, timeouts.response()))));
                 due.await(timeouts.straggler().dividedBy(2));
             }
         } catch (InterruptedException _) {
