@@ -23,7 +23,7 @@ That needs no record of the deletion, so it holds for a backup of any age. `Over
 | Letting the restored host judge the date | Its clock may have gone back with its disk. The others' clocks are those by which the tombstones went |
 | Counting every donor | After `--accept-loss`, two empty disks would outvote the one that has the tip. Such a disk now has a label of its own until it serves |
 
-**What it costs.** A tip that nobody has fetched ends at its date, as at `179b17f6`, if two disks have lacked it ever since: one host was away for its whole retention, say, and another then gets an old disk while the third restarts.
+**What it costs.** A tip that nobody has fetched ends at its date, as at `179b17f6`, if two disks have lacked it ever since: one host was away for its whole retention, say, and another then gets an old disk while the third restarts. That is now so [only after a year](two-disks-outvote-an-unfetched-tip.md).
 While no answering host serves, desks are not shown overdue tips, and are told that there may be more.
 
 **What only the fetch marks still cover**, for a year and while their journalist stays: two hosts of two that restart together, one with an old disk; and a hostile host that has kept the letter.

@@ -105,6 +105,61 @@ class OverdueTipTest {
     }
 
     @Test
+    void norIfTheOtherHostsRebootWithIt() throws Exception {
+        JournalistStore ben = newsroom.hire("Ben");
+        newsroom.send(source, "tip", FILE);
+        newsroom.awaitCaughtUp();
+        backUp(3);
+        newsroom.sync(ada);
+        ada.inbox().onListed(ada.inbox().threads());
+        assertThat(newsroom.connect(ada).delete(List.of(source.thread().id()))).isTrue();
+        newsroom.admin.removeJournalist("Ada");
+        newsroom.publish();
+        Polling.await("the tombstones to go", () -> {
+            moveTo(45);
+            return newsroom.recordsAt(1, NewsroomRecord.Kind.DELETION).isEmpty()
+                    && newsroom.recordsAt(2, NewsroomRecord.Kind.DELETION).isEmpty();
+        });
+
+        rebootAllWithBackupsOf(3);
+        newsroom.sync(ben);
+
+        assertThat(newsroom.itemsAt(3)).isEmpty();
+        assertThat(FakeNewsroom.texts(ben)).isEmpty();
+    }
+
+    @Test
+    void twoDisksFromBeforeATipDoNotOutvoteTheOneThatHasIt() throws Exception {
+        backUp(2);
+        backUp(3);
+        newsroom.send(source, "tip", FILE);
+        moveTo(45);
+
+        rebootAllWithBackupsOf(2, 3);
+        newsroom.sync(ada);
+
+        assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+    }
+
+    private void backUp(int host) throws Exception {
+        newsroom.stop(host);
+        Disks.copy(newsroom.disk(host), root.resolve("backup-" + host));
+        newsroom.start(host);
+        newsroom.awaitCaughtUp();
+    }
+
+    private void rebootAllWithBackupsOf(int... restored) throws Exception {
+        for (int host = 1; host <= 3; host++) newsroom.stop(host);
+        for (int host : restored) {
+            Disks.wipe(newsroom.disk(host));
+            Disks.copy(root.resolve("backup-" + host), newsroom.disk(host));
+        }
+        for (int host = 1; host <= 3; host++) newsroom.start(host);
+        newsroom.awaitCaughtUp();
+    }
+
+    @Test
     void aJournalistWhoWasAwayForTwoYearsReadsIt() throws Exception {
         newsroom.send(source, "tip", FILE);
         moveTo(730);

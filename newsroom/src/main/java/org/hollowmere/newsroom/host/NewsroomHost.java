@@ -1,10 +1,10 @@
 package org.hollowmere.newsroom.host;
 
-import java.time.Duration;
-import java.util.Collections;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

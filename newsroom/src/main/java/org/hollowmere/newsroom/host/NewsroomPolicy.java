@@ -2,9 +2,12 @@ package org.hollowmere.newsroom.host;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
@@ -149,8 +152,7 @@ public final class NewsroomPolicy implements Policy {
             case NewsroomRecord.Deletion(var _, Tombstone tombstone) -> unfetched.mayLinkTo(tombstone.header());
             // Without it, a host that was cut off would bring its letter back as one that nobody has fetched.
             case NewsroomRecord.Fetched _ ->
-                !today.hasExpired(entry.expires() + MARK_DAYS_PAST_DATE)
-                        && holdings.bytesOf(Records.DIRECTORY) < roomForMarks() / 2;
+                !today.hasExpired(entry.expires() + MARK_DAYS_PAST_DATE) && keepsMarksPastDate(holdings);
             case NewsroomRecord.Prekey _ -> false;
         };
     }
@@ -166,6 +168,37 @@ public final class NewsroomPolicy implements Policy {
     public boolean hasTraceOf(RecordId letter, Holdings holdings, long position) throws IOException {
         return holdings.list(UnfetchedMail.marksOf(letter), 0, 1).stream()
                 .anyMatch(mark -> mark.position() <= position);
+    }
+
+    /** A desk marks whatever it deletes, and a source deletes only replies, which their desks have marked. Files go with letters. */
+    @Override
+    public Set<RecordId> neverDeletedAmong(Set<RecordId> lacked, int lossDay, Holdings holdings, Today today)
+            throws IOException {
+        if (lossDay == 0 || !keepsMarksPastDate(holdings)) return Set.of();
+
+        var kept = new HashSet<RecordId>();
+        var daysOfLetters = new TreeSet<Integer>();
+        var daysOfFiles = new HashMap<RecordId, Integer>();
+        for (RecordId id : lacked) {
+            if (!(holdings.get(id).map(records::open).orElse(null) instanceof NewsroomRecord.Mail mail)) continue;
+
+            Item.Header header = mail.item().header();
+            if (header.kind() == Item.Kind.FILES) {
+                daysOfFiles.put(id, header.day());
+                // Their letter may not be overdue yet.
+                if (header.expires() + FilesKey.MAX_DAYS_BEFORE_LETTER > today.latest()) kept.add(id);
+            } else if (header.day() <= lossDay + 1
+                    && today.latest() < header.expires() + MARK_DAYS_PAST_DATE
+                    && !hasTraceOf(id, holdings, Long.MAX_VALUE)) {
+                kept.add(id);
+                daysOfLetters.add(header.day());
+            }
+        }
+
+        daysOfFiles.forEach((id, day) -> {
+            if (UnfetchedMail.hasDayLinkingTo(daysOfLetters, day)) kept.add(id);
+        });
+        return kept;
     }
 
     @Override
@@ -276,6 +309,10 @@ public final class NewsroomPolicy implements Policy {
 
     private long roomForMarks() {
         return quota / MARKS_SHARE + DIRECTORY_BYTES;
+    }
+
+    private boolean keepsMarksPastDate(Holdings holdings) {
+        return holdings.bytesOf(Records.DIRECTORY) < roomForMarks() / 2;
     }
 
     private Optional<Refusal> roomForMark(Holdings holdings) {

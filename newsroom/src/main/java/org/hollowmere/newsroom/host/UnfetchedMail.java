@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -61,15 +62,15 @@ final class UnfetchedMail {
         for (var days : List.of(expiries, counting)) days.merge(letter.day(), letter.expires(), Math::min);
     }
 
-    /** A host cannot see which files are a letter's, so it goes by the days that writers keep to. */
     synchronized boolean mayLinkTo(Item.Header files) {
-        return !isCounted()
-                || !expiries.subMap(
-                                files.day() - FilesKey.MAX_DAYS_AFTER_LETTER,
-                                true,
-                                files.day() + FilesKey.MAX_DAYS_BEFORE_LETTER,
-                                true)
-                        .isEmpty();
+        return !isCounted() || hasDayLinkingTo(expiries.navigableKeySet(), files.day());
+    }
+
+    /** A host cannot see which files are a letter's, so it goes by the days that writers keep to. */
+    static boolean hasDayLinkingTo(NavigableSet<Integer> daysOfLetters, int dayOfFiles) {
+        int first = dayOfFiles - FilesKey.MAX_DAYS_AFTER_LETTER;
+        int last = dayOfFiles + FilesKey.MAX_DAYS_BEFORE_LETTER;
+        return !daysOfLetters.subSet(first, true, last, true).isEmpty();
     }
 
     /** A removal makes letters unfetched again. */

@@ -3,6 +3,7 @@ package org.hollowmere.store.disk;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
@@ -110,6 +111,17 @@ public interface Policy extends Format {
     /** Whether the log, up to that position, has a record which shows that the group once had this one. */
     default boolean hasTraceOf(RecordId overdue, Holdings holdings, long position) throws IOException {
         return false;
+    }
+
+    /**
+     * Of these overdue records, which another host lacks, those that a deletion would have left a trace of, and that have
+     * none. They are kept, since that host may have lost them.
+     *
+     * @param lossDay the last on which the other host may have lost a record
+     */
+    default Set<RecordId> neverDeletedAmong(Set<RecordId> lacked, int lossDay, Holdings holdings, Today today)
+            throws IOException {
+        return Set.of();
     }
 
     /** Whether {@link #hasTraceOf} may rest on this record. */

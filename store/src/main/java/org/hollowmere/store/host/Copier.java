@@ -29,7 +29,9 @@ import org.hollowmere.store.disk.Trust;
 import org.hollowmere.store.disk.Upkeep;
 import org.hollowmere.store.disk.Writer;
 import org.hollowmere.store.group.Run;
+import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.View;
+import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Signal;
@@ -302,6 +304,14 @@ final class Copier implements AutoCloseable {
                 if (each.get(i)) gone.add(new RecordId(keys.get(i).id()));
             }
         }
+        if (gone.isEmpty()) return gone;
+
+        // A host that has no third to outvote it may be lying, and one that has yet to serve may have an old disk.
+        Today today = host.network.today();
+        boolean isBelieved = standing.state() == Standing.State.SERVING
+                && host.seat.view().runs().size() == Seating.SEATS;
+        int lossDay = isBelieved ? Days.of(Math.max(0, standing.unbrokenSince())) : today.latest();
+        gone.removeAll(host.shelf.read(holdings -> host.policy.neverDeletedAmong(gone, lossDay, holdings, today)));
         return gone;
     }
 
