@@ -16,4 +16,6 @@ To the others that is a pause, so the protocol and its model are unchanged. Rout
 **What it costs.** Two writes of under 1.3 kB to memory for each commit, and one every ten seconds. A start first asks the other hosts, which takes a round trip, or 5 s if one is silent.
 A virtual machine whose snapshot has its memory, and was taken while the router was stopped, can now resume on an old disk: within an hour of the snapshot, and while another host does not serve. With the router running, it always could.
 
+Two hosts that were replaced while their routers were down, come back within the hour and cannot reach the third, now serve as they would after a pause: [a split](split-group-gives-no-warning.md).
+
 **What is left** is [a reboot](reboot-beside-a-dead-host.md).

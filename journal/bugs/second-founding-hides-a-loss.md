@@ -11,3 +11,6 @@ A copy of the file `roster` from before the first `publish` founds empty hosts f
 
 **Sources.** A source remembers nothing, so it cannot tell a second founding from the first. Calling every founding a break would warn every source of a new newsroom for a month.
 So one who finds nothing under their phrase is told when the hosts were founded, for as long as earlier mail would have been kept. One who has written again since is only shown how many of their messages are stored.
+
+**The founding's time in the invitation** was weighed later, and not built. `init` writes the invitation before any founding, and both foundings begin from that same folder.
+So a source with that invitation gets the same bytes from hosts that were founded again as from hosts that were first started late. It would help only with an invitation that is made, and published, after the first `publish`, and needs a new version of a format that is in print.

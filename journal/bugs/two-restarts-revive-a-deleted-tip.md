@@ -24,5 +24,6 @@ A desk now marks each letter whose deletion every host has confirmed. Both stori
 
 **Limits.** Marks last a year past their date, while there is room. With an older backup the two disks are like those of a tip that nobody has fetched and a backup from before it, so the tip is kept.
 Only a record of every letter that lasts for ever could tell those apart, and it would tell whoever seizes a host how much mail the newsroom has ever had, and when.
+It now takes a reboot of the intact host, since [one whose router has only restarted serves on](restart-beside-a-dead-host.md).
 
 The threat model and the journalists' guide denied this case, and that a hostile host which answers alone can show a deleted tip. Both now state them.

@@ -12,7 +12,7 @@ from common.routers import RouterProcess, cards_of
 from common.settings import args
 from common.tasks import until
 from newsroom.commands import Said, cli, clock_ns
-from newsroom.sentences import BEHIND, SWITCH_OFF
+from newsroom.sentences import BEHIND, HANDING_OVER, HAS_TWIN, SWITCH_OFF
 
 RECOVER_S = 120
 
@@ -73,6 +73,14 @@ class Router(RouterProcess):
 
         async def says_so() -> bool:
             return (await self.status()).says(SWITCH_OFF)
+
+        return await self._poll(says_so, limit)
+
+    async def handed_over(self, limit: float = 200) -> bool:
+        """As the guide says of a twin: until `hollowmere status` no longer says that it may hold mail."""
+
+        async def says_so() -> bool:
+            return (status := await self.status()).says(HAS_TWIN) and not status.says(HANDING_OVER)
 
         return await self._poll(says_so, limit)
 

@@ -2,6 +2,7 @@
 
 MAYBE_MORE, MAY_HAVE_LOST, UNOPENED = "there may be more", "may have lost", "could not open"
 BEHIND, SWITCH_OFF = "not caught up with the other hosts", "Switch it off"
+HAS_TWIN, HANDING_OVER = "Another machine runs with this host", "may hold mail that the other hosts lack"
 NOT_BELIEVED = "one alone is not believed", "cannot yet tell whether they are up to date"
 IN_USE, DESK_DAMAGED, NOTICE = "open in another program", "Cannot use", "Something may be waiting"
 

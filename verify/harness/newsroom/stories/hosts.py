@@ -452,6 +452,37 @@ async def abandoned_hosts_confirm_a_tip_before_they_are_told(room: Room) -> None
 
 
 @story("hosts")
+async def a_group_splits_and_its_older_twins_are_switched_off(room: Room) -> None:
+    """Pauses stand in for the cut: the two halves never run at the same time until they meet."""
+    *old, third = await room.open(3)
+    disks = [host.snapshot() for host in old]
+    for host in old:
+        host.pause()
+    new = [room.host(host.seat) for host in old]
+    for host, disk in zip(new, disks):
+        host.kill()
+        shutil.rmtree(host.dir / "newsroom", ignore_errors=True)
+        shutil.copytree(disk / "newsroom", host.dir / "newsroom")
+        host.start()
+    await room.settled(*new)
+    for host in *new, third:
+        host.pause()
+    for host in old:
+        host.resume()
+    await sleep(45)
+    tip = await room.sent("s", file_of(700_000))
+    for host in *new, third:
+        host.resume()
+    await sleep(20)
+    said = await asyncio.gather(*(host.handed_over() for host in old))
+    for host in old:
+        host.kill()
+    await room.settled(*new, third)
+    inbox = await room.inbox("Ada")
+    room.claim("T1", all(said) and whole(inbox, tip), "the group has what the older twins confirmed", tip, inbox)
+
+
+@story("hosts")
 async def the_last_host_comes_back_with_a_disk_from_before_another(room: Room) -> None:
     one, two = await room.open(desks=("Ada", "Ben"))
     old = one.snapshot()
