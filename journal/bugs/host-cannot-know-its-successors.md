@@ -38,3 +38,6 @@ An only host is treated otherwise because there one restored disk is enough, and
 ## On the store
 
 All of the above is about the hosts of `179b17f6`. On [the store](../decisions/newsroom-on-the-store.md) the proof stands, and the case is narrower. A replacement serves only once both other seats know of it, so this takes two hosts that were replaced with `--lost` and then come back, or two disks from before a replacement. Their successors call them every minute, and copy what they have confirmed.
+
+**Leases were weighed again, and not built.** Hosts that renew each other's are no help, as above. The wait of 90 s would cover only returning hosts whose successors are up. It would have to be the source's, after any fresh break, since a host that waited would miss promise 4.
+[Routers that merely restart together](restart-beside-a-dead-host.md) no longer make a break, so it would now cost that wait only after a shared power cut. It has not been tried.

@@ -9,9 +9,9 @@ None loses anything or gives a wrong answer. Only the last has a test. The cures
 
 | stall | why it stays, and what to try |
 | --- | --- |
-| The daily check holds one host for 10 s at 5 GiB. [Hosts now take turns](hosts-check-at-the-same-time.md) | SQLite's check cannot be resumed, and one table holds nearly all. On a second connection it would still block commits, since the file has a rollback journal. Queries in steps can check the indexes, but not the list of free pages. Try those, with a walk of that list |
+| The daily check holds one host for 10 s at 5 GiB. [Hosts now take turns](hosts-check-at-the-same-time.md) | SQLite's check cannot be resumed, and one table holds nearly all. On a second connection it would still block commits, since the file has a rollback journal. Queries in steps can check the indexes, but not the list of free pages. Try those, with `integrity_check(sqlite_schema)` for that list. Neither sees a page that is both free and in use |
 | After a power cut, nothing is confirmed until two hosts have read their files | [A damaged index may hide mail](large-host-starts-late.md). Try taking new records before vouching for reads |
-| A damaged host with no room for a second copy stays "starting" | Mending in place could destroy the only copy. Try discarding the file once the other two vouch for all |
+| A damaged host with no room for a second copy stays "starting" | Mending in place could destroy the only copy. Try discarding the file once the other two vouch for all. That gives up a tip which only this host has, and the salvage that a second fault would need |
 | A full collection stops a router with 100,000 streams for 2.6 s | Try a concurrent collector for large heaps |
 | Fourteen readers of mailboxes that each leave a message of 1 MiB half read keep such messages from all others | A mailbox's line names its event first, so it cannot be withdrawn. Try putting that last, as for other messages |
 
