@@ -7,6 +7,7 @@ from asyncio import sleep
 from typing import Any
 
 from common.disks import fill, free, mount
+from common.network import firewall
 from common.processes import sh
 from common.tasks import until
 from newsroom.commands import confirmed, joining, on_two_disks, whole
@@ -453,22 +454,20 @@ async def abandoned_hosts_confirm_a_tip_before_they_are_told(room: Room) -> None
 
 @story("hosts")
 async def a_group_splits_and_its_older_twins_are_switched_off(room: Room) -> None:
-    """Pauses stand in for the cut: the two halves never run at the same time until they meet."""
+    """The two halves take turns on the network until they meet."""
     *old, third = await room.open(3)
     disks = [host.snapshot() for host in old]
-    for host in old:
-        host.pause()
-    new = [room.host(host.seat) for host in old]
-    for host, disk in zip(new, disks):
-        host.kill()
-        shutil.rmtree(host.dir / "newsroom", ignore_errors=True)
-        shutil.copytree(disk / "newsroom", host.dir / "newsroom")
-        host.start()
-    await room.settled(*new)
-    for host in *new, third:
-        host.pause()
-    for host in old:
-        host.resume()
+    with firewall(*(f"ip {end} {host.ip}" for host in old for end in ("saddr", "daddr"))):
+        new = [room.host(host.seat) for host in old]
+        for host, disk in zip(new, disks):
+            host.kill()
+            shutil.rmtree(host.dir / "newsroom", ignore_errors=True)
+            shutil.copytree(disk / "newsroom", host.dir / "newsroom")
+            host.start()
+        await room.settled(*new)
+        for host in *new, third:
+            host.pause()
+        await sleep(65)  # Until their last calls have expired.
     await sleep(45)
     tip = await room.sent("s", file_of(700_000))
     for host in *new, third:
