@@ -99,6 +99,31 @@ class FewHostsTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(value = "journal/bugs/lost-disks-forget-a-removal.md", withExceptions = AssertionError.class)
+    void norIfEveryDiskThatHadTheRemovalIsLost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
+            newsroom.stop(2);
+            Disks.copy(newsroom.disk(2), root.resolve("old"));
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+            newsroom.admin.removeJournalist("Ben");
+            newsroom.publish();
+            newsroom.stop(2);
+            newsroom.loseDisk(1);
+            Disks.wipe(newsroom.disk(2));
+            Disks.copy(root.resolve("old"), newsroom.disk(2));
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+
+            SourceSession visit = newsroom.visitWithoutReading(newsroom.newSource());
+            assertThat(visit.send("tip", List.of(), Upload.ProgressListener.NONE)
+                            .readers())
+                    .containsExactly("Ada");
+        }
+    }
+
     private static SourceSession.Sent sendWithConsent(FakeNewsroom newsroom) throws Problem {
         SourceSession visit = newsroom.visitWithoutReading(newsroom.newSource());
         visit.allowProvisional(true);

@@ -1,0 +1,13 @@
+# Hosts that have all lost a removal take tips for the journalist who left
+
+    Status: open
+    Test: FewHostsTest.norIfEveryDiskThatHadTheRemovalIsLost (expected to fail)
+    Found by: a model testing ddc8b6ed6, once, on real processes
+
+**How it shows.** A newsroom has two hosts, and Ben is removed. One host comes back with a disk from before that, and the other with an empty one. They catch up from each other and serve.
+A tip is confirmed, and sealed to Ada and Ben. The source is asked nothing. The receipt names Ben, and the hosts would give him the tip.
+
+**Cause.** No disk has the removal. The hosts tell of a break, which a source takes only as a warning about earlier mail. It ends when `publish` runs, or a desk that knows of the removal checks, since both write the roster again.
+
+**To try.** Seal nothing after a break, until the roster has a statement from after it, which a desk would sign at its next check. A source cannot tell these disks from those of a shared power cut,
+so every such cut would then stop tips until somebody has come to work. [Routers that only restart](restart-beside-a-dead-host.md) no longer make a break, which makes that cheaper. It has not been built.
