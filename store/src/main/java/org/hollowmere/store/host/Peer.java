@@ -3,6 +3,7 @@ package org.hollowmere.store.host;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.store.client.HostChannel;
@@ -28,6 +29,7 @@ final class Peer implements AutoCloseable {
     private final AtomicLong excess;
     private volatile @Nullable Standing standing;
     private volatile long heardAt = Platform.current().nanoTime();
+    private volatile OptionalLong unansweredSince = OptionalLong.empty();
     private volatile boolean lacksRoom;
 
     Peer(Copier.Parts host, Address address, AtomicLong excess) {
@@ -55,7 +57,10 @@ final class Peer implements AutoCloseable {
     }
 
     <T extends Response> T await(HostChannel.Call call, Class<T> type) throws IOException {
+        if (unansweredSince.isEmpty())
+            unansweredSince = OptionalLong.of(Platform.current().nanoTime());
         HostChannel.Answer answer = call.await(host.network().timeouts().response());
+        unansweredSince = OptionalLong.empty();
         standing = answer.standing();
         heardAt = Platform.current().nanoTime();
         T response = answer.as(type);
@@ -81,6 +86,12 @@ final class Peer implements AutoCloseable {
     boolean hasSaidFullSince(long nanoTime) {
         return heardAt - nanoTime > 0
                 && standing().filter(it -> it.percentFull() == 100).isPresent();
+    }
+
+    /** It has been asked, and has not answered in a straggler's time. */
+    boolean isOverdue() {
+        return unansweredSince.stream()
+                .anyMatch(at -> Futures.hasPassed(host.network().timeouts().straggler(), at));
     }
 
     boolean isSilent() {
