@@ -24,6 +24,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mailbox's files are put back as they were, in the ways that operators do that. */
 @EnabledOnOs(OS.LINUX)
@@ -60,6 +61,16 @@ class RollbackTest {
         assertThat(after.restored()).isTrue();
         assertThat(after.since()).isGreaterThan(before);
         assertThat(store(3)).as("at the next start").isEqualTo(after);
+    }
+
+    /** A snapshot keeps each file's inode and time of creation. */
+    @Test
+    @ExpectedToFail("journal/bugs/snapshot-gives-no-warning.md")
+    void soIsASnapshotOfTheWholeDisk() throws Exception {
+        store(1);
+        shell("cat old/box.db > mail/box.db && mv mail/*-change-* mail/$(basename old/*-change-*)");
+
+        assertThat(store(2).restored()).isTrue();
     }
 
     @Test

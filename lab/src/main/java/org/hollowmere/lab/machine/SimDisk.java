@@ -72,6 +72,10 @@ public final class SimDisk {
         capacity = bytes;
     }
 
+    public long usedBytes() {
+        return bytesIn(folder.toFile());
+    }
+
     /** For a program with one connection to each database. SQLite then need not look at the file before each query. */
     public void setExclusive() {
         isExclusive = true;

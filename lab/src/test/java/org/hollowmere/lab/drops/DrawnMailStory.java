@@ -110,9 +110,27 @@ final class DrawnMailStory {
     /** With tiny caches, pages and periods at its routers. It ends with a time without faults, after which all room must be free. */
     static DrawnMailStory withSmallBounds(World world) throws Exception {
         world.hasSmallBounds = true;
-        var story = new DrawnMailStory(world);
-        story.model.excuse(MailModel.Excuse.FORGETS_LABELS);
-        return story;
+        return new DrawnMailStory(world).withSmallHosts();
+    }
+
+    static DrawnMailStory withSmallBounds(World world, Handover handover) throws Exception {
+        world.hasSmallBounds = true;
+        return new DrawnMailStory(world, handover).withSmallHosts();
+    }
+
+    /** In a quarter of the stories their disks have room for only a few long letters, and in another quarter their quota has. */
+    private DrawnMailStory withSmallHosts() throws IOException {
+        model.excuse(MailModel.Excuse.FORGETS_LABELS);
+        RandomGenerator limits = world.stream("limits");
+        int kind = limits.nextInt(4);
+        if (kind > 1) return this;
+
+        model.excuse(MailModel.Excuse.FULL_DISK);
+        long room = limits.nextLong(1 << 20, 3 << 20);
+        model.log((kind == 0 ? "the hosts' disks" : "the hosts' quotas") + " leave " + room);
+        if (kind == 0) world.leaveRoomOnDisks(room);
+        else world.restartHostsWithRoom(room);
+        return this;
     }
 
     /** With a lying host in a third of the stories, and wrong clocks in half. */

@@ -26,6 +26,7 @@ import org.hollowmere.mail.drop.Envelope;
 import org.hollowmere.mail.drop.Heading;
 import org.hollowmere.mail.drop.Letter;
 import org.hollowmere.mail.drop.Postage;
+import org.hollowmere.mail.facts.Acks;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.file.Scratch;
@@ -640,7 +641,9 @@ class DropStoriesTest {
             hosts.getFirst().setPaused(false);
             hosts.getLast().setPaused(true);
 
-            acknowledge(world, anotherRun(world, owner), shown);
+            assertThat(acknowledge(world, anotherRun(world, owner), shown)).isEqualTo(Acks.Result.UNFOUND);
+            world.sleep(100);
+            assertThat(acknowledge(world, anotherRun(world, owner), shown)).isEqualTo(Acks.Result.DONE);
 
             hosts.getLast().setPaused(false);
             hosts.forEach(it -> it.disk().setFreeSpace(SimDisk.PLENTY));
@@ -742,9 +745,12 @@ class DropStoriesTest {
     }
 
     /** On a new connection, and with all that the run can then erase. */
-    private static void acknowledge(World world, MailStore run, StoredMessage upTo) throws StorageFailure {
-        run.acknowledge(List.of(new MailStore.Ack(run.newPass(world.now()), upTo.stream(), upTo.seq())), world.now());
+    private static Acks.Result acknowledge(World world, MailStore run, StoredMessage upTo) throws StorageFailure {
+        var ack = new MailStore.Ack(run.newPass(world.now()), upTo.stream(), upTo.seq());
+        Acks.Result result =
+                run.acknowledge(List.of(ack), world.now()).getFirst().result();
         run.sweep(true);
+        return result;
     }
 
     private static void resendByAddress(World world, Sender sender, MailStore to) {
@@ -799,7 +805,7 @@ class DropStoriesTest {
             DropAddress drop = owner.address();
             new Sender(world, owner).sendAndWait("hello", friend.address());
             assertThat(friend.readAll()).containsExactly("hello/0");
-            assertThat(Heading.of(friend.read.getFirst().posting().header(), drop.owner())
+            assertThat(Heading.of(friend.read.getFirst().posting().origin().header(), drop.owner())
                             .replyTo()
                             .map(DropAddress::revealText))
                     .contains(drop.revealText());

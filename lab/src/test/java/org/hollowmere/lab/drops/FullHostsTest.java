@@ -2,7 +2,9 @@ package org.hollowmere.lab.drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Address;
@@ -11,6 +13,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.drop.DropAddress;
+import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.file.Scratch;
 import org.hollowmere.mail.hosts.HostedMail;
@@ -21,6 +24,7 @@ import org.hollowmere.testing.Seeds;
 import org.hollowmere.upgrade.mail.MailConverter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hosts whose disks are filled by mail alone. */
 @Tag("slow")
@@ -42,6 +46,63 @@ class FullHostsTest {
 
             assertThat(stored).isGreaterThan(3000);
             assertThat(readAndAcknowledge()).isEqualTo(stored);
+        });
+    }
+
+    @Test
+    void longBatchesOfTinyKeyedMailTakeNoMoreRoomOnceTheyAreRead() throws Exception {
+        tell(List.of(100L, 100L, 100L), () -> {
+            for (int stream = 0; stream < 10; stream++) storeTinyMessages(4000);
+            world.sleep(10);
+            long unread = world.hosts.getFirst().status().bytes();
+
+            assertThat(readAndAcknowledge()).isEqualTo(40_000);
+
+            world.sleep(10);
+            assertThat(world.hosts.getFirst().status().bytes()).isLessThan(unread + MIB / 4);
+        });
+    }
+
+    /** That release kept no more than 12 MiB free, however many letters it had. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/old-short-mail-cannot-all-be-read.md", withExceptions = StorageFailure.class)
+    void soDoesTheShortMailWithWhichB664abbbHasFilledADisk() throws Exception {
+        var failure = new ArrayList<StorageFailure>();
+        tell(List.of(1000L, 1000L, 1000L), () -> {
+            for (int batch = 0; batch < 40; batch++) store(100, 20);
+            world.hosts.forEach(it -> it.machine.disk().setFreeSpace(World.FULL));
+            world.sleep(10);
+            try {
+                readAndAcknowledge();
+            } catch (StorageFailure e) {
+                failure.add(e);
+            }
+        });
+        if (!failure.isEmpty()) throw failure.getFirst();
+    }
+
+    @Test
+    void norDoesMailThatOneHasRefusedWhileTheOtherWasDown() throws Exception {
+        tell(List.of(26L, 30L, 80L), () -> {
+            world.hosts.getFirst().machine.kill();
+            int stored = fill(1, 500_000);
+            for (int more = 0; more < 30; more++) assertThat(store(1, 500_000)).isZero();
+            restartAllAndAwaitTwo();
+
+            assertThat(readAndAcknowledge()).isGreaterThanOrEqualTo(stored);
+        });
+    }
+
+    /** Hosts of b664abbb took such mail too. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/full-hosts-never-open-again.md", withExceptions = AssertionError.class)
+    void hostsOpenAgainThoughOneHasMoreMailThanTheOthersHaveRoomFor() throws Exception {
+        tell(List.of(26L, 30L, 80L), () -> {
+            store(1, 500_000);
+            world.hosts.subList(0, 2).forEach(it -> it.machine.kill());
+            for (int more = 0; more < 60; more++) store(1, 500_000);
+
+            restartAllAndAwaitTwo();
         });
     }
 
@@ -108,6 +169,14 @@ class FullHostsTest {
         });
     }
 
+    private void restartAllAndAwaitTwo() throws Exception {
+        world.hosts.forEach(it -> it.machine.kill());
+        world.hosts.forEach(World.Host::start);
+        world.await(
+                "two hosts",
+                () -> world.hosts.stream().filter(World.Host::serves).count() > 1);
+    }
+
     private int fill(int batch, int bytes) {
         int stored = 0;
         for (int more = batch; more == batch; stored += more) more = store(batch, bytes);
@@ -126,6 +195,16 @@ class FullHostsTest {
         return Collections.frequency(store.store(batch, world.now(), _ -> {}), MailStore.Verdict.SAFE);
     }
 
+    private void storeTinyMessages(int count) {
+        var deadline = new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now);
+        String label = StreamLabels.of(++streams);
+        List<MailStore.Arrival> batch = IntStream.range(0, count)
+                .mapToObj(seq -> new MailStore.Arrival(
+                        new StoredMessage(label, seq, SENDER, new byte[1]), Bytes.ascii(label + seq), deadline))
+                .toList();
+        assertThat(store.store(batch, world.now(), _ -> {})).containsOnly(MailStore.Verdict.SAFE);
+    }
+
     private int readAndAcknowledge() throws Exception {
         store.close();
         open();
@@ -133,9 +212,11 @@ class FullHostsTest {
         int count = 0;
         for (List<MailStore.Shown> page = pass.read(world.now()); !page.isEmpty(); page = pass.read(world.now())) {
             page.forEach(pass::onShown);
+            var last = new LinkedHashMap<String, Long>();
+            page.forEach(it -> last.put(it.message().stream(), it.message().seq()));
             store.acknowledge(
-                    page.stream()
-                            .map(it -> new MailStore.Ack(pass, it.message().stream(), 0))
+                    last.entrySet().stream()
+                            .map(it -> new MailStore.Ack(pass, it.getKey(), it.getValue()))
                             .toList(),
                     world.now());
             store.sweep(true);

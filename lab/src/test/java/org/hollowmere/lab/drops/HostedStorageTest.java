@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.machine.SimMachine;
 import org.hollowmere.mail.box.MailStore;
@@ -256,6 +257,27 @@ class HostedStorageTest {
     @Test
     void norForThoseOfOlderOnes() throws Exception {
         World.run(Seeds.of(9), world -> assertThat(millisToStart(world, 11)).isLessThan(40_000));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/long-backlog-is-fetched-twice.md", withExceptions = AssertionError.class)
+    void aBacklogThatOutgrowsTheCacheOfRecentRecordsIsFetchedOnce() throws Exception {
+        var given = new ArrayList<Position>();
+        World.run(1, world -> {
+            var writer = new Run(world);
+            for (int i = 0; i < 20; i++) writer.store(10);
+            var reader = new Run(world);
+            var read = new CompletableFuture<Boolean>();
+            reader.machine.drawBounds(1);
+            World.spawn(reader.machine.launch(), () -> {
+                try (LetterFeed feed = reader.mail.letters()) {
+                    given.addAll(drainFor(feed, world, 20));
+                }
+                read.complete(true);
+            });
+            world.await("the reader", read::isDone);
+        });
+        assertThat(given).hasSize(20);
     }
 
     /** So many days after 40,000 answers. */

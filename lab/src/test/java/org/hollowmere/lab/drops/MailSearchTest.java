@@ -31,7 +31,7 @@ class MailSearchTest {
     /**
      * Takes a first seed and a count. It prints the story of a single seed that fails, and else one line for each. With {@code begin}
      * or {@code end}, and a folder, it tells only that part of each story, and the folder has what lies between. With {@code small},
-     * its routers have tiny bounds.
+     * its routers have tiny bounds, as they have at the end of a story with an odd seed.
      */
     static void main(String[] arguments) throws Exception {
         long first = Long.parseLong(arguments[0]);
@@ -80,7 +80,11 @@ class MailSearchTest {
 
     private static void end(Handover handover) throws Exception {
         World.resume(handover, world -> {
-            var story = new DrawnMailStory(world, handover).hostile();
+            boolean isSmall = handover.number("seed") % 2 == 1;
+            var story = (isSmall
+                            ? DrawnMailStory.withSmallBounds(world, handover)
+                            : new DrawnMailStory(world, handover))
+                    .hostile();
             (handover.number("seed") % 3 == 0 ? story.killedInTheUpgrade() : story).tell();
         });
     }
@@ -152,6 +156,16 @@ class MailSearchTest {
         World.run(
                 seed,
                 world -> assertThat(new DrawnMailStory(world).hostile().tell()).isPositive());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {8100057, 8100088, 8100158, 8100264})
+    void readersThatOutbidEachOtherAllGetTheirMail(long seed) throws Exception {
+        World.run(
+                seed,
+                world -> assertThat(
+                                DrawnMailStory.withSmallBounds(world).hostile().tell())
+                        .isPositive());
     }
 
     @Test

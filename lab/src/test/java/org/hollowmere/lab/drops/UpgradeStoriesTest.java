@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Ends {@link DrawnMailStory drawn stories} that the mail code of 4498513b has begun, from the disks that it left. docs/lab.md says how
@@ -44,6 +45,19 @@ class UpgradeStoriesTest {
                 world -> assertThat(new DrawnMailStory(world, left)
                                 .killedInTheUpgrade()
                                 .atItsEnd()
+                                .tell())
+                        .isPositive());
+    }
+
+    /** These were begun by b664abbb. The last still has its file. */
+    @ParameterizedTest
+    @ValueSource(longs = {9100005, 9100017, 9100020, 9100042})
+    void soAreFactsWithKillsSmallBoundsAndSmallDisks(long seed) throws Exception {
+        Handover left = leftBy(seed);
+        World.resume(
+                left,
+                world -> assertThat(DrawnMailStory.withSmallBounds(world, left)
+                                .killedInTheUpgrade()
                                 .tell())
                         .isPositive());
     }

@@ -54,6 +54,8 @@ final class World {
     /** Other files have filled the disk, but a database can use its own free pages. With no space at all, every write fails. */
     static final long FULL = 1;
 
+    private static final long KEPT_FROM_MAIL_BYTES = 12 << 20;
+
     @FunctionalInterface
     interface Story {
         void tell(World world) throws Exception;
@@ -121,8 +123,8 @@ final class World {
             SimProcess process = machine.launch();
             this.process = process;
             spawn(process, () -> {
-                var policy = new MailPolicy(key.view().group(), 1L << 30);
-                var host = new StoreHost(machine.disk().folder(), key, policy, 1L << 30, migration);
+                var policy = new MailPolicy(key.view().group(), hostQuota);
+                var host = new StoreHost(machine.disk().folder(), key, policy, hostQuota, migration);
                 RpcTransport transport = network.join(process, key.address());
                 var liar = new LyingHost(host, key, policy, () -> lies, process.random(), 1);
                 network.listen(process, key.address(), either(liar, new DenyingHost(host, key, policy, () -> denial)));
@@ -177,6 +179,7 @@ final class World {
 
     SimNetwork.Observer observer = (_, _) -> {};
 
+    private long hostQuota = 1L << 30;
     private final long seed;
     private final SeededRandom seeds;
     private final Path folder;
@@ -298,6 +301,23 @@ final class World {
         liar.start();
         awaitAllServing();
         return liar;
+    }
+
+    /** For so many more bytes of mail. All three disks get the same size. */
+    void leaveRoomOnDisks(long bytes) {
+        long most =
+                hosts.stream().mapToLong(it -> it.machine.disk().usedBytes()).reduce(0, Math::max);
+        hosts.forEach(it -> it.machine.disk().setCapacity(most + KEPT_FROM_MAIL_BYTES + bytes));
+    }
+
+    /** With a quota that is so much above what they have. */
+    void restartHostsWithRoom(long bytes) throws IOException {
+        hostQuota = bytes + hosts.stream().mapToLong(it -> it.status().bytes()).reduce(0, Math::max);
+        for (Host host : hosts) {
+            host.machine.kill();
+            host.start();
+            awaitAllServing();
+        }
     }
 
     void fillDisks() {

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -52,6 +53,9 @@ public final class MailStore implements AutoCloseable {
 
     /** A start lists fewer in one short page, and a device that sleeps pays for each request. */
     private final int picksWorthErasing = Platform.current().bound("picks worth erasing", 8, 1);
+
+    /** A message's pick and its done key together can be longer than the message, so picks cannot all wait for the hourly upkeep. */
+    private final int keysBetweenErasures = Platform.current().bound("keys between erasures of picks", 8192, 8);
 
     /** Beyond so many, one search for the letters of acks goes on to the end. */
     private final int maxUnmet = Platform.current().bound("unmet acks", 1024, 1);
@@ -252,6 +256,7 @@ public final class MailStore implements AutoCloseable {
     private volatile boolean hasSweepDue;
     private volatile boolean awaitsThirdHost;
     private volatile long flooredAt;
+    private final AtomicLong keysSinceErasure = new AtomicLong();
 
     /** @param newRows gives empty ones, for what the run knows and for each connection */
     public MailStore(MailStorage storage, Supplier<Rows> newRows) {
@@ -359,6 +364,8 @@ public final class MailStore implements AutoCloseable {
             });
         if (!ledger.hasListed()) checked(() -> ledger.list(false));
         boolean hasErased = sweepWhatIsMet(asksThirdHost);
+        if (hasErased && storage.isRemote() && keysSinceErasure.get() >= keysBetweenErasures)
+            inTurn(sweeps, () -> erasePicks(1));
         List<MessageName> sought = List.copyOf(unmet);
         if (sought.isEmpty()) return hasErased;
         checked(() -> {
@@ -384,9 +391,8 @@ public final class MailStore implements AutoCloseable {
             sweeper.raiseFloor(
                     networkTime,
                     storage.isRemote() ? Platform.current().wallClock() : networkTime,
-                    storage.continuity().restored());
-            sweeper.erasePicks(picksWorthErasing, () -> inTurn(readings, ledger::prepare));
-            return true;
+                    storage.mayLackLetters());
+            return erasePicks(picksWorthErasing);
         });
     }
 
@@ -444,7 +450,14 @@ public final class MailStore implements AutoCloseable {
         });
     }
 
+    private boolean erasePicks(int least) throws StorageFailure {
+        keysSinceErasure.set(0);
+        sweeper.erasePicks(least, () -> inTurn(readings, ledger::prepare));
+        return true;
+    }
+
     private void onDone(List<Key> keys) {
+        if (ledger.hasListed()) keysSinceErasure.addAndGet(keys.size());
         quota.onDone(keys);
         if (!storage.isRemote() && ledger.hasListed() && !isIndexed) keys.forEach(it -> newlyDone.add(it.high()));
     }
@@ -503,8 +516,7 @@ public final class MailStore implements AutoCloseable {
         StoredLetter letter = it.letter();
         var posting = new StoredMessage.Posting(
                 StreamLabels.of(it.name().stream()),
-                letter.header(),
-                letter.position().isInDrop(),
+                Origin.of(letter),
                 letter.label(),
                 it.followsGap(),
                 letter.sentAt());

@@ -224,6 +224,14 @@ final class Facts {
         return names.from(stream, from);
     }
 
+    /** Those that picks say have that message. Two tries of a move may both have brought it. */
+    List<Position> lettersOf(Named message) {
+        return copiesOf(message.key).stream()
+                .filter(it -> it.name.equals(message.name))
+                .map(Copy::letter)
+                .toList();
+    }
+
     /** Those that reach that {@code seq}. */
     Iterable<MetAck> acks(long stream, long from) {
         return acks.from(stream, from);

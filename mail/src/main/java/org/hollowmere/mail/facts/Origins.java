@@ -14,6 +14,7 @@ final class Origins {
     /** An application may acknowledge a message first, and then answer it. */
     private final int keptAcknowledged = Platform.current().bound("origins", 4096, 2);
 
+    /** Without its key, which the picks have. */
     private record Kept(long stream, Origin origin) {}
 
     private final Table<Kept> origins;
@@ -26,14 +27,11 @@ final class Origins {
         this.shownUpTo = shownUpTo;
         origins = space.table(
                 it -> List.of(it.stream, it.origin.from().reveal(), it.origin.header(), it.origin.isInDrop()),
-                in -> new Kept(in.number(), new Origin(new Address(in.bytes()), in.bytes(), in.flag())));
+                in -> new Kept(in.number(), new Origin(new Address(in.bytes()), in.bytes(), in.flag(), new byte[0])));
     }
 
     void onShown(long stream, StoredLetter letter) {
-        if (!origins.has(stream))
-            origins.add(new Kept(
-                    stream,
-                    new Origin(letter.from(), letter.header(), letter.position().isInDrop())));
+        if (!origins.has(stream)) origins.add(new Kept(stream, Origin.of(letter)));
     }
 
     void onAcknowledged(MessageName upTo) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Planner {
     /** A sender has given a letter up this long after its time, so a later one shows that it had its receipt. */
-    private static final long SETTLED_SECONDS = 90;
+    static final long SETTLED_SECONDS = 90;
 
     /** What becomes of a letter. */
     sealed interface Step {
@@ -57,7 +57,8 @@ final class Planner {
         /** An earlier letter of its stream waits. */
         record Queue() implements Obstacle {}
 
-        record Predecessor() implements Obstacle {}
+        /** That letter of its stream has not been met. It is its predecessor, or an earlier one with a repeat of unread mail. */
+        record Predecessor(Position letter) implements Obstacle {}
 
         /** Another copy of one of its messages is picked, and has not been shown. */
         record OtherCopy(Facts.Copy pick) implements Obstacle {}
@@ -83,6 +84,7 @@ final class Planner {
     private final Map<Long, Place> places = new HashMap<>();
     private final Map<Long, List<Key>> keys = new HashMap<>();
     private final Set<Position> settled = new HashSet<>();
+    private final Set<Position> waiting = new HashSet<>();
     private final Set<Position> discarded = new HashSet<>();
     private final Map<Long, Position> blocked = new HashMap<>();
 
@@ -100,7 +102,7 @@ final class Planner {
         for (StoredLetter letter : letters) {
             Step step = planner.stepFor(letter);
             if (step instanceof Step.Wait) planner.blocked.putIfAbsent(letter.stream(), letter.position());
-            else planner.settled.add(letter.position());
+            (step instanceof Step.Wait ? planner.waiting : planner.settled).add(letter.position());
             if (step instanceof Step.Discard) planner.discarded.add(letter.position());
             steps.add(step);
         }
@@ -112,6 +114,8 @@ final class Planner {
         if (letter.position().compareTo(place.letter()) <= 0
                 || facts.inventory().isErased(letter.position())) return new Step.Ignore(letter);
         if (isBehindAnother(letter)) return new Step.Wait(letter, new Obstacle.Queue());
+        Obstacle passed = obstacleBehindAck(letter, place);
+        if (passed != null) return new Step.Wait(letter, passed);
         if (followsOn(letter, place)) return take(letter, place, null);
 
         Missing why = discarded.contains(letter.previous())
@@ -119,7 +123,7 @@ final class Planner {
                 : progress.whyAbsent(letter.stream(), letter.previous());
         if (why == Missing.NEVER_STORED && !letter.isPreviousStored()) return new Step.Discard(letter);
         if (why == null || why == Missing.UNHEARD || (why == Missing.LOST && !hadReceipt(letter)))
-            return new Step.Wait(letter, new Obstacle.Predecessor());
+            return new Step.Wait(letter, new Obstacle.Predecessor(letter.previous()));
         if (why == Missing.ERASED) return take(letter, place, null);
         long from = facts.ackedUpTo(letter.stream(), place.seq(), timeOf(letter.previous(), letter.sentAt())) + 1;
         return take(letter, place, from < letter.first() ? new Fact.Skip.Range(from, letter.first() - 1) : null);
@@ -131,6 +135,26 @@ final class Planner {
         for (Progress.Waiting other : progress.waiting().with(letter.stream()))
             if (!settled.contains(other.position())) return other.position().compareTo(letter.position()) < 0;
         return false;
+    }
+
+    /** An ack may have passed a repeat whose original is unread. What follows must wait for that on every connection. */
+    private @Nullable Obstacle obstacleBehindAck(StoredLetter letter, Place place) {
+        if (letter.previous().compareTo(place.letter()) <= 0) return null;
+
+        for (Facts.Named it : facts.named(letter.stream(), place.seq() + 1)) {
+            if (it.name().seq() >= letter.first()) break;
+            if (!facts.isSkipped(it.name()) || facts.standingOf(it.key()) != Standing.UNREAD) continue;
+            if (isAmong(it.key(), keys) || progress.hasShown(it.key())) continue;
+
+            for (Position earlier : facts.lettersOf(it))
+                if (earlier.compareTo(place.letter()) > 0
+                        && earlier.compareTo(letter.position()) < 0
+                        && !settled.contains(earlier)
+                        && !facts.inventory().isErased(earlier)
+                        && progress.whyAbsent(letter.stream(), earlier) == null)
+                    return new Obstacle.Predecessor(earlier);
+        }
+        return null;
     }
 
     /** Whether all before it on its stream has been taken or acknowledged. */
@@ -237,6 +261,9 @@ final class Planner {
                     pick != null && pick.name().equals(name) && pick.letter().equals(letter.position());
             MessageName shownAs = null;
             if (standing == Standing.UNREAD && !isShown(key)) {
+                Facts.Copy earlier = pick == null ? earlierCopyThatWaits(key) : null;
+                if (earlier != null) return new Obstacle.OtherCopy(earlier);
+
                 if (pick != null && !pick.name().equals(pick.shownAs())) shownAs = pick.shownAs();
                 else if (pick != null && !isPicked && isAwaited(pick)) {
                     if (!progress.hasGivenUp(pick, true)) return new Obstacle.OtherCopy(pick);
@@ -259,6 +286,20 @@ final class Planner {
 
         boolean isShown(Key key) {
             return isAmong(key, shownKeys) || isAmong(key, keys) || progress.hasShown(key);
+        }
+
+        /** It stands for a pick, of a rank that none has. To show this copy would put the message ahead of what that one follows. */
+        Facts.@Nullable Copy earlierCopyThatWaits(Key key) {
+            for (Inventory.Held it : facts.inventory().copiesOf(key)) {
+                long stream = it.name().stream();
+                if (stream == letter.stream()) return null;
+
+                var copy = new Facts.Copy(it.key(), it.name(), it.letter(), -1, it.name(), false);
+                boolean waits = waiting.contains(it.letter())
+                        || (!settled.contains(it.letter()) && progress.waiting().has(stream, it.letter()));
+                if (waits && isAwaited(copy) && !progress.hasGivenUp(copy, true)) return copy;
+            }
+            return null;
         }
 
         /** Whether this connection may yet come to that copy. */

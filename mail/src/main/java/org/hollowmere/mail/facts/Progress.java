@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How far one connection has come. It ends with the connection, and is for one thread at a time. */
 final class Progress {
+    private static final long DAY_SECONDS = 86_400;
+
     /**
      * Of one stream.
      *
@@ -38,8 +40,13 @@ final class Progress {
     private final Table<Long> stuck;
     private final Origins origins;
 
+    // Rows are stamped with the days since the first, which takes the least room.
+    private long firstDay = -1;
+    private long day;
+    private long forgottenBefore;
+
     Progress(Rows rows) {
-        var space = new Table.Space(rows, () -> 0);
+        var space = new Table.Space(rows, () -> day);
         places = space.table(
                 it -> List.of(it.stream, it.letter, it.seq, it.owesGap, it.isUnderId),
                 in -> new Place(in.number(), in.position(), in.number(), in.flag(), in.flag()));
@@ -60,6 +67,21 @@ final class Progress {
         due = space.numbers();
         stuck = space.numbers();
         origins = new Origins(space, stream -> placeIn(stream).seq);
+    }
+
+    /**
+     * Both are in seconds. Only what its labels mean is kept for as long as the connection lasts.
+     *
+     * @param erasedBefore it forgets what it met before then, as the facts do
+     */
+    void onTime(long now, long erasedBefore) {
+        if (firstDay < 0) firstDay = now / DAY_SECONDS;
+        day = Math.max(day, now / DAY_SECONDS - firstDay);
+        long before = Math.min(day, erasedBefore / DAY_SECONDS - firstDay);
+        if (before <= forgottenBefore) return;
+
+        forgottenBefore = before;
+        for (Table<?> table : List.of(places, keys, shown, absent, givenUp, given)) table.forget(before);
     }
 
     Place placeIn(long stream) {

@@ -2,6 +2,7 @@ package org.hollowmere.mail.facts;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,7 @@ public final class Reading implements AutoCloseable {
     /** The next few messages, or none if it has shown all that it can for now. */
     public List<Showing> next(long now) throws StorageFailure {
         listIfDue();
+        ledger.change(facts -> progress.onTime(now / 1000, facts.floor() - Sweeper.FACTS_AGE_SECONDS));
         if (mustAskAgain) {
             mustAskAgain = false;
             ledger.change(_ -> progress.stuck().clear());
@@ -111,11 +113,17 @@ public final class Reading implements AutoCloseable {
 
     /** Of the stream that this connection has been shown under that label or id, unless it has long been acknowledged. Any thread may ask. */
     public Optional<Origin> originOf(String label) {
-        return ledger.think(_ -> {
+        return ledger.think(facts -> {
             Long stream = StreamLabels.isRouters(label)
                     ? Long.valueOf(StreamLabels.numberOf(label))
                     : progress.streamUnder(LabelUses.numberOf(label));
-            return Optional.ofNullable(stream).map(progress.origins()::of);
+            Origin kept = stream == null ? null : progress.origins().of(stream);
+            if (stream == null || kept == null) return Optional.empty();
+
+            Iterator<Facts.Named> keyed = facts.named(stream, 0).iterator();
+            Facts.Named first = keyed.hasNext() ? keyed.next() : null;
+            byte[] key = first != null && first.name().seq() == 0 ? first.key().digest() : kept.key();
+            return Optional.of(new Origin(kept.from(), kept.header(), kept.isInDrop(), key));
         });
     }
 
@@ -149,7 +157,7 @@ public final class Reading implements AutoCloseable {
         page.forEach(ledger::meet);
         for (int plans = 0; plans < MAX_PLANS; plans++) {
             List<Step> steps = ledger.think(facts -> Planner.plan(facts, reader, page, now));
-            if (steps.stream().anyMatch(it -> obstacleOf(it) instanceof Obstacle.Listing)) ledger.list(true);
+            if (steps.stream().anyMatch(it -> obstacleOf(it) instanceof Obstacle.Listing)) ledger.listAllThatAnswer();
             else if (record(steps)) return ledger.think(facts -> commit(facts, steps));
         }
         throw new StorageFailure(
@@ -264,7 +272,8 @@ public final class Reading implements AutoCloseable {
             for (Step step : steps) {
                 Finding finding = awaitedBy(step).map(found::get).orElse(null);
                 Obstacle obstacle = obstacleOf(step);
-                if (finding == Finding.Missing.ERASED && obstacle instanceof Obstacle.Predecessor)
+                if (finding == Finding.Missing.ERASED
+                        && new Obstacle.Predecessor(step.letter().previous()).equals(obstacle))
                     facts.inventory().onErasedBefore(step.letter());
                 boolean isStuck = finding != null ? !note(step, finding, next) : obstacle instanceof Obstacle.Queue;
                 if (isStuck) progress.stuck().add(step.letter().stream());
@@ -277,7 +286,7 @@ public final class Reading implements AutoCloseable {
 
     private static Optional<Position> awaitedBy(Step step) {
         return switch (obstacleOf(step)) {
-            case Obstacle.Predecessor() -> Optional.of(step.letter().previous());
+            case Obstacle.Predecessor(Position letter) -> Optional.of(letter);
             case Obstacle.OtherCopy(Facts.Copy pick) -> Optional.of(pick.letter());
             case null, default -> Optional.empty();
         };
@@ -295,7 +304,7 @@ public final class Reading implements AutoCloseable {
         if (pick != null) return progress.giveUp(pick, false);
         // A sender can name any letter as its predecessor.
         Finding.Missing why = finding instanceof Finding.Missing it ? it : Finding.Missing.NEVER_STORED;
-        return progress.onAbsent(stream, waits.letter().previous(), why);
+        return progress.onAbsent(stream, awaitedBy(waits).orElseThrow(), why);
     }
 
     /** Last, and one at a time. A pick that only waits for other picks will come. One behind a missing letter may not. */

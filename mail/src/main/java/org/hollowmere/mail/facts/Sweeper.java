@@ -30,7 +30,7 @@ public final class Sweeper {
     private static final long FLOOR_AGE_SECONDS = Duration.ofDays(2).toSeconds();
 
     /** Hosts keep facts for so long behind the floor. */
-    private static final long FACTS_AGE_SECONDS = Duration.ofDays(32).toSeconds();
+    static final long FACTS_AGE_SECONDS = Duration.ofDays(32).toSeconds();
 
     /** {@link Ledger#prepare}, in turn with the run's reader. */
     @FunctionalInterface

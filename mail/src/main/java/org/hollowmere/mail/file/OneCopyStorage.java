@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -39,6 +40,7 @@ public final class OneCopyStorage implements Storage {
     static final long KEPT_FREE_BYTES = 3 << 19;
 
     private static final int PAGE_BYTES = 1 << 20;
+    private static final String DAMAGED = "-damaged-";
     public static final String SALVAGE = " Or open the mailbox with \"salvage\": true, which keeps what is intact.";
 
     @FunctionalInterface
@@ -63,6 +65,12 @@ public final class OneCopyStorage implements Storage {
     /** What the file's stamp may be. There are two after a commit that has failed. */
     private List<Stamp> onDisk;
 
+    /** The file's stamp, and the parcels that it really had, when it was opened. */
+    private final Stamp opened;
+
+    private final Tally openedWith;
+    private volatile boolean mayLackParcels;
+
     private OneCopyStorage(Path file, LocalStore store, long quotaBytes, ScratchSpace index)
             throws IOException, Malformed {
         this.index = index;
@@ -73,6 +81,13 @@ public final class OneCopyStorage implements Storage {
         reserve = new AckReserve(file);
         stamp = readStamp();
         onDisk = List.of(stamp);
+        opened = stamp;
+        openedWith = Tally.of(store);
+        // An earlier release kept no tally, and a salvage may have lost the stamp.
+        boolean isInDoubt = opened.tally() != null
+                ? !opened.tally().equals(openedWith)
+                : opened.continuity().restored() || hasDamagedCopy(file);
+        mayLackParcels = isInDoubt && store.bytesOf(LocalRecords.box(Section.PARCELS)) > 0;
     }
 
     /** One that holds no room for an index. */
@@ -118,7 +133,7 @@ public final class OneCopyStorage implements Storage {
     public static void salvage(Path file, Salvager salvager) throws StorageFailure {
         explaining(file, () -> {
             Path aside = file.resolveSibling(
-                    file.getFileName() + "-damaged-" + Platform.current().wallClock());
+                    file.getFileName() + DAMAGED + Platform.current().wallClock());
             PrivateFiles.settle(Files.copy(file, aside));
             Path log = Path.of(file + "-wal");
             if (Files.exists(log)) PrivateFiles.settle(Files.copy(log, Path.of(aside + "-wal")));
@@ -168,6 +183,11 @@ public final class OneCopyStorage implements Storage {
     @Override
     public Continuity continuity() {
         return stamp.continuity();
+    }
+
+    @Override
+    public boolean mayLackParcels() {
+        return mayLackParcels;
     }
 
     @Override
@@ -289,6 +309,7 @@ public final class OneCopyStorage implements Storage {
     /** Moves all parcels of a spool here, whatever the quota, and then deletes it. It is closed in any case. */
     synchronized void takeIn(OneCopyStorage spool) throws StorageFailure {
         try (spool) {
+            if (spool.mayLackParcels) mayLackParcels = true;
             if (spool.continuity().restored()) recordBreak();
             for (Section section : List.of(Section.NOTES, Section.LABELS, Section.PARCELS)) {
                 spool.forEachPage(
@@ -333,6 +354,12 @@ public final class OneCopyStorage implements Storage {
             throw e;
         } catch (IOException | StorageFailure e) {
             LoggerFactory.getLogger("mail").debug("Cannot write to a mailbox: {}", e.getMessage());
+        }
+    }
+
+    private static boolean hasDamagedCopy(Path file) throws IOException {
+        try (Stream<Path> siblings = Files.list(file.toAbsolutePath().resolveSibling(""))) {
+            return siblings.anyMatch(it -> it.getFileName().toString().startsWith(file.getFileName() + DAMAGED));
         }
     }
 
@@ -389,7 +416,9 @@ public final class OneCopyStorage implements Storage {
         String identity = wanted.witness().isEmpty()
                 ? witness.renew(wanted.continuity().restored() ? count : 0)
                 : wanted.witness();
-        var next = new Stamp(count, identity, wanted.continuity(), wanted.newestEpoch(), wanted.unconfirmed());
+        Tally before = found.equals(opened) ? openedWith : Objects.requireNonNull(found.tally());
+        Tally tally = before.after(store, entries, erased, mayLackParcels);
+        var next = new Stamp(count, identity, wanted.continuity(), wanted.newestEpoch(), wanted.unconfirmed(), tally);
         var all = new ArrayList<>(entries);
         all.add(LocalRecords.entry(next.toItem()));
         onDisk = List.of(found, next);

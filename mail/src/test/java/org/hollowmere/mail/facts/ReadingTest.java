@@ -10,6 +10,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is shown and erased, rule by rule. */
 class ReadingTest {
@@ -170,6 +171,18 @@ class ReadingTest {
     }
 
     @Test
+    @ExpectedToFail("journal/bugs/liar-beside-a-silent-host.md")
+    void aLiarBesideASilentHostRepeatsNothing() throws Exception {
+        hosts.hasLiar = true;
+        first.send("one");
+        var one = new Run(hosts, 1);
+        one.read();
+        one.ack(one.shown.getFirst());
+
+        assertThat(new Run(hosts, 0).read()).isEmpty();
+    }
+
+    @Test
     void aLiarWhoSplitsAnElectionLosesNothing() throws Exception {
         hosts.hasLiar = true;
         hosts.store(first.write(true, "k"), 1);
@@ -292,6 +305,100 @@ class ReadingTest {
         assertThat(run.read()).containsExactly("two", "three");
         run.sweeper.sweep(true);
         assertThat(run().read()).containsExactly("two", "three");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 99})
+    void norMailThatIsSentAMomentLater(long seq) throws Exception {
+        first.send("one");
+        run().read();
+
+        assertThat(run().ack(StreamLabels.of(1), seq)).isEqualTo(Acks.Result.DONE);
+        first.send("two");
+        first.send("three");
+
+        assertThat(run().read()).containsExactly("two", "three");
+    }
+
+    @Test
+    void norMailThatWasOnItsWay() throws Exception {
+        StoredLetter late = first.write(true, "late");
+        hosts.now += 60_000;
+        run().ack(StreamLabels.of(1), 0);
+
+        hosts.store(late, NOBODY);
+
+        assertThat(run().read()).containsExactly("late");
+    }
+
+    @Test
+    void anotherRouterCanAcknowledgeAMessageThatHasOnlyJustBeenShown() throws Exception {
+        first.send("one");
+        first.send("two");
+        run().read();
+
+        assertThat(new Run(hosts, 0).ack(StreamLabels.of(1), 0)).isEqualTo(Acks.Result.DONE);
+
+        assertThat(run().read()).containsExactly("two");
+    }
+
+    @Test
+    void theAckOfAMessageThatOnlyASilentHostMayHaveIsConfirmedOnlyOnceItWouldCoverThat() throws Exception {
+        StoredLetter lone = first.write(true, "lone");
+        var run = new Run(hosts, 0);
+        assertThat(run.ack(StreamLabels.of(1), 0)).isEqualTo(Acks.Result.UNFOUND);
+        hosts.now += 100_000;
+        assertThat(run.ack(StreamLabels.of(1), 0)).isEqualTo(Acks.Result.DONE);
+
+        hosts.store(lone, NOBODY);
+
+        assertThat(run().read()).isEmpty();
+    }
+
+    @Test
+    void whatFollowsAResendWaitsForItsOriginalBehindAnAckToo() throws Exception {
+        var byAddress = new Sender(hosts, 3, false);
+        first.send("k");
+        byAddress.send("k");
+        byAddress.send("behind it");
+        Run run = run();
+        assertThat(run.read()).containsExactly("k", "behind it");
+        run.ack(run.shown.getLast());
+        hosts.comesFirst = byAddress.send("last").position()::equals;
+
+        assertThat(run().read()).containsExactly("k", "last");
+    }
+
+    @Test
+    void aResendDoesNotTakeThePlaceOfAnOriginalThatWaitsForItsTurn() throws Exception {
+        Position original = first.send("k1").position();
+        run().read();
+        new Sender(hosts, 3, false).send("k1", "k2");
+        new Sender(hosts, 4, false).send("k2", "last");
+        hosts.comesFirst = it -> !it.equals(original);
+
+        assertThat(run().read()).containsExactly("k1", "k2", "last");
+    }
+
+    @Test
+    void aConnectionForgetsStreamsThatHaveLongBeenErased() throws Exception {
+        Run run = run();
+        first.send("old");
+        run.read();
+        run.ack(run.shown.getFirst());
+        run.sweeper.raiseFloor(hosts.now, hosts.now, false);
+        hosts.now += 40 * DAY;
+        again.send("unread");
+        run.read();
+
+        run.sweeper.raiseFloor(hosts.now, hosts.now, false);
+
+        assertThat(run.read()).isEmpty();
+        assertThat(run.reading.progress().placeIn(1).seq()).isEqualTo(-1);
+        assertThat(run.reading.progress().placeIn(2).seq()).isZero();
+        first.send("its stream goes on");
+        assertThat(run.read()).containsExactly("its stream goes on");
+        assertThat(run.shown).noneMatch(Showing::followsGap);
     }
 
     @Test
