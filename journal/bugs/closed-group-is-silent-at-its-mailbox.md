@@ -2,13 +2,13 @@
 
     Findings: new
     Status: fixed
-    Test: RoomStoriesTest.aReaderWhoOnlyWaitsIsToldThatTheGroupIsClosed
+    Test: RoomStoriesTest.aReaderWhoOnlyWaitsIsToldThatTheGroupIsClosed, andSaysWithoutAReaderThatItsGroupIsClosed
     Found by: a model testing 4498513b
 
 **How it showed.** With two hosts down and `listen` attached, the router's `status` had no warning.
 
 **Cause.** Only a failed request makes a mailbox ask whether its hosts are there. A reader who waits makes only audits, whose failures were swallowed.
 
-**Cure.** An audit that finds too few hosts now counts as such a failure. A mailbox with no reader finds out at its hourly upkeep.
+**Cure.** An audit that finds too few hosts now counts as such a failure. And a mailbox greets its hosts every minute, with or without a reader.
 
-**What it costs.** It can still take six minutes, or an hour with no reader.
+**What it costs.** It can take 85 s.

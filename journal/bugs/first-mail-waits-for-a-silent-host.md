@@ -1,11 +1,11 @@
 # A reader's first mail can wait 10 s for a silent host
 
     Findings: new
-    Status: open
-    Test: ThirdHostWaitTest.norAfterAnAckThatPassedAKeyedMessage (expected to fail)
+    Status: fixed
+    Test: ThirdHostWaitTest.norAfterAnAckThatPassedAKeyedMessage
     Found by: reading, after a chat had shown nothing for 10 s after `open`
 
-**How it shows.** A run acknowledges a backlog of keyed mail by its last message, and ends before it has swept that. A chat that is closed at once does so. If a host is silent at the next start, all mail comes 10 s late, once. Nothing is lost.
+**How it showed.** A run acknowledges a backlog of keyed mail by its last message, and ends before it has swept that. A chat that is closed at once does so. If a host is silent at the next start, all mail comes 10 s late, once. Nothing is lost.
 
 | from the reply to `open` to the first new message, simulated | all hosts answer | one is silent |
 | --- | --- | --- |
@@ -20,4 +20,8 @@ It fits [the one run that broke R90](seen-once.md), on cores so crowded that a f
 | --- | --- |
 | List at two hosts | One liar could then withhold a message from a whole connection, though both other hosts answer |
 | Let only that stream wait | Letters that wait are fetched again, so a long backlog would be fetched twice with no host down |
-| **Give a host 2 s there if it has not answered since the run began** | The best so far. An ack under a carried label must keep its 10 s, so a listing needs a third kind of patience |
+| Have the store's client suspect a host that has not answered since the run began | An ack under a carried label would lose its 10 s too, and a host that is only slow might never be heard again |
+
+**Cure.** If the router has heard nothing from a host since the run began, the reader lists at two, and gives the third 2 s more. That listing goes on in the background for its 10 s.
+
+**What it costs.** One more listing. A host whose first answer takes that long counts as silent, so [a liar](liar-beside-a-silent-host.md) can then withhold a message from that connection.

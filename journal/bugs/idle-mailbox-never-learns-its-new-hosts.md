@@ -1,12 +1,14 @@
-# An idle mailbox loses its hosts if all three are replaced within an hour
+# An idle mailbox loses its hosts if all three are replaced within a minute
 
     Findings: new
     Status: open
     Test: RoomStoriesTest.anIdleMailboxFindsItsHostsAfterThreeReplacementsInAFewMinutes (expected to fail)
     Found by: a model testing b664abbb
 
-**How it shows.** A mailbox has no reader and no new mail while its three hosts are replaced in four minutes, and each old one is switched off when it says so. It then refuses mail and cannot be opened, until it gets a new token. No mail is lost.
+**How it showed.** A mailbox had no reader and no new mail while its three hosts were replaced in four minutes, and each old one was switched off when it said so. It then refused mail and could not be opened, until it got a new token. No mail is lost.
 
-**Cause.** Only a call teaches it the new hosts. It made none at all, and now makes one each hour.
+**Cause.** Only a call teaches it the new hosts, and it made none.
 
-**What is left.** The last replaced host of a group should ask to stay up for two hours, or longer for routers that are off. The guide says so, and the host does not.
+**What is mended.** It greets its hosts every minute, which is enough for that pace (`anIdleMailboxLearnsOfHostsThatAreReplacedOneAfterAnother`). That costs each host one short request a minute for each mailbox, which is less than a connected reader's watch.
+
+**What is left.** Simulated hosts can all be replaced between two greetings, and a router may be off or asleep for any time. Only an address of the group that outlives its hosts would cure that.

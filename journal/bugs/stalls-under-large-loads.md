@@ -1,11 +1,11 @@
-# A large database, very many streams or many stuck readers cause stalls
+# A large database or very many streams cause stalls
 
     Findings: K45
     Status: open
-    Test: OutputQueueTest
+    Test: OutputQueueTest, for what is cured
     Found by: a model reading the documents and the journal, at bac96f4a
 
-None loses anything or gives a wrong answer. Only the last has a test. The cures in the table were weighed by reading, and none of those was built.
+None loses anything or gives a wrong answer. None of these has a test, since each needs gigabytes or a clock. The cures in the table were weighed by reading, and none of those was built.
 
 | stall | why it stays, and what to try |
 | --- | --- |
@@ -13,9 +13,9 @@ None loses anything or gives a wrong answer. Only the last has a test. The cures
 | After a power cut, nothing is confirmed until two hosts have read their files | [A damaged index may hide mail](large-host-starts-late.md). Try taking new records before vouching for reads |
 | A damaged host with no room for a second copy stays "starting" | Mending in place could destroy the only copy. Try discarding the file once the other two vouch for all |
 | A full collection stops a router with 100,000 streams for 2.6 s | Try a concurrent collector for large heaps |
-| Fourteen readers of mailboxes that each leave a message of 1 MiB half read keep such messages from all others | A mailbox's line names its event first, so it cannot be withdrawn. Try putting that last, as for other messages |
 
-**Cured for destinations without a mailbox.** There too fourteen stuck readers made all other long messages fail with `peer_full`, and for good, since a line that is begun was never pushed out.
+**Cured: stuck readers.** Fourteen that each left a message of 1 MiB half read made all other long messages fail with `peer_full`, and for good, since a line that is begun was never pushed out.
 A connection that has read nothing for 10 s now makes way for any that is reading. Its begun line ends as `withdrawn`, and that stream fails with `peer_full`.
+A mailbox's line now names its event last too, so it can be withdrawn, and its message is shown again (`andFourteenReadersOfMailboxes`).
 On real processes with a heap of 448 MiB, a fifteenth application's message failed before, and is now delivered.
 The old test's readers had had no time to read, so it could not tell stuck ones from busy ones. Its replacement has them stop in mid-line.

@@ -35,8 +35,13 @@ The first try simply deleted the check for originals. A full mailbox then refuse
    The reader sees just what it would if one host were down and the message acknowledged. To wait there would stop every stream with keys while any host is down, and to show the message would repeat acknowledged mail. Its first showing was in order.
    A second reader agreed that this holds for today's records, and only for those: an ack that named its own skips would tell the two apart, unless it came from a connection that was not shown the stream. That was not built, so this is a choice.
    The judge's allowance is wider than the limit, since it does not ask whether a host is silent.
-3. The reader was shown the original and then a message behind the resend, and acknowledged only the latter. Another connection may then get the rest of that stream before it gets the original again (seed 3700014, one in about 15,000, with no liar).
-   Had the resend been the only copy, that ack would have covered it, so this repeat is one more than the sender's order asks for. The first rule was stricter than that, and was changed after this seed.
-   To hold the stream back there too, every connection that begins behind an ack would have to list the skips again, which is a round trip more for each. The socket's page now states the limit.
-   A second reader agreed that this is no wrong answer: the first showing and each stream are in order, and no release has promised an order among the repeats of different streams.
-4. A resend that an earlier release confirmed without storing it. Nothing records its place.
+3. A resend that an earlier release confirmed without storing it. Nothing records its place.
+
+**Behind an ack (K70).** The reader was shown the original and then a message behind the resend, and acknowledged only the latter. Another connection could then get the rest of that stream before it got the original again (seed 3700014, one in about 15,000, with no liar).
+That was first left as a choice, on the wrong guess that a cure costs every connection a round trip. The skip is listed with the ack anyway. The stream only overtook when its later letter was met before the resend's, since the ack made that look finished.
+A letter now waits for an earlier one that has a skipped copy of unread mail (`ReadingTest.whatFollowsAResendWaitsForItsOriginalBehindAnAckToo`), and the judge allows the old order only beside a liar.
+
+**A resend in the place of its original.** With other draws, `ResendOrderTest` showed one more way. An original that had no pick yet waited for its stream, and its resend on another stream was picked and shown at once, ahead of all that the original follows. The judge looks only at the stream of the copy that is shown, so it passed that.
+A copy now waits for an earlier one that waits, as it would for a pick (`ReadingTest.aResendDoesNotTakeThePlaceOfAnOriginalThatWaitsForItsTurn`). If the resend is met first, it is still the one that is shown.
+
+A listing is no snapshot, so one that is under way from before the skip until after the ack can still miss the skip.

@@ -1,0 +1,14 @@
+# Readers at several routers keep each other from keyed mail
+
+    Findings: new
+    Status: fixed
+    Test: MailSearchTest.readersThatOutbidEachOtherAllGetTheirMail
+    Found by: the search with small bounds, in 4 of 500 seeds at ddc8b6ed6
+
+**How it showed.** Three routers read one mailbox at once. Each went for over a minute without a message, though all hosts answered.
+
+**Cause.** Paxos's duel. A reader that was outbid bid again at once, and so outbid the next before its picks were chosen.
+
+**Cure.** It first waits at random, for up to four times as long as its last bid took.
+
+**What it costs.** A reader that is outbid once loses up to 16 s, and about 3 on a usual line. The wait gives no bound.
