@@ -1,5 +1,6 @@
 package org.hollowmere.mail;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.MailStore.Arrival;
 import org.hollowmere.mail.box.MailStore.Verdict;
+import org.hollowmere.mail.box.MessageKey;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.node.Budget;
@@ -64,6 +66,11 @@ final class GroupCommit {
         final Object label;
         final MailStore.Inflow shared;
         final Deque<Arrival> waiting = new ArrayDeque<>();
+
+        /** The digest of its first message's key, if its sender gave no way to answer on another stream. */
+        @Nullable
+        ByteBuffer key;
+
         int waitingBytes;
         boolean isBeingStored;
         /** After one message is dropped, all later ones are too, so that the mailbox holds a prefix with no gap. */
@@ -84,6 +91,7 @@ final class GroupCommit {
     private final Consumer<List<Verdict>> onStored;
     private final Map<Stream, Inflow> byStream = new HashMap<>();
     private final Map<String, Stream> byLabel = new HashMap<>();
+    private final Map<ByteBuffer, Stream> byKey = new HashMap<>();
     private final Lane shortLane = new Lane(SHORT_BATCH_BYTES);
     private final Lane longLane = new Lane(MailStore.MAX_BATCH_BYTES);
     private final Set<Inflow> beingStored = new HashSet<>();
@@ -104,6 +112,10 @@ final class GroupCommit {
             Stream stream, @Nullable Object readersLabel, long readerCameAt, long seq, Message message, long deadline) {
         Inflow inflow =
                 byStream.computeIfAbsent(stream, _ -> newInflow(stream, readersLabel, readerCameAt, message.header()));
+        if (seq == 0 && readersLabel == null && message.header().length == 0 && message.key().length > 0) {
+            inflow.key = ByteBuffer.wrap(MessageKey.digest(stream.peer(), message.key()));
+            byKey.put(inflow.key, stream);
+        }
         if (!budget.hasRoomFor(message.data().length)) breakOff(inflow, Reason.PEER_FULL);
         if (inflow.broken) return;
         budget.take(message.data().length);
@@ -118,7 +130,15 @@ final class GroupCommit {
 
     void onClosed(Stream stream) {
         Inflow inflow = byStream.remove(stream);
-        if (inflow != null) byLabel.remove(inflow.label.toString());
+        if (inflow == null) return;
+
+        byLabel.remove(inflow.label.toString());
+        if (inflow.key != null) byKey.remove(inflow.key, stream);
+    }
+
+    @Nullable
+    Stream liveStreamWithKey(byte[] digest) {
+        return byKey.get(ByteBuffer.wrap(digest));
     }
 
     @Nullable

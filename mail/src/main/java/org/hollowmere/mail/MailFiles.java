@@ -183,6 +183,35 @@ final class MailFiles {
         }
     }
 
+    /** Of a mailbox with one copy. Once there are none, it forgets the token that they needed. */
+    Move.Leftovers leftoversOf(Plan plan, FileMail mail, long now) throws StorageFailure {
+        try {
+            Path token = movingToken(plan.name());
+            if (Files.notExists(token)) return Move.Leftovers.NONE;
+
+            Move.Leftovers left = Move.leftoversOf(mail, now);
+            if (left == Move.Leftovers.NONE) PrivateFiles.delete(token);
+            return left;
+        } catch (Problem | IOException e) {
+            LoggerFactory.getLogger("mail").debug("Cannot delete the token of a move: {}", e.getMessage());
+            return Move.Leftovers.NONE;
+        }
+    }
+
+    /** Returns whether the hosts have answered. Their trouble is none of the mailbox's. */
+    boolean eraseLeftovers(Plan plan, FileMail mail, RpcTransport transport) {
+        try {
+            Token token = Token.parse(Files.readString(movingToken(plan.name()), StandardCharsets.ISO_8859_1));
+            try (var hosted = new HostedMail(transport, () -> {}, plan.keys(), token, converter, _ -> {})) {
+                new Move(mail, hosted, indexSpaceBeside(plan.name())::newRows).eraseLeftovers();
+            }
+            return true;
+        } catch (Problem | IOException | Malformed | StorageFailure e) {
+            LoggerFactory.getLogger("mail").debug("Cannot erase what a move has left: {}", e.getMessage());
+            return false;
+        }
+    }
+
     /** False if the disk still refuses its token. */
     synchronized boolean saveAgain(String name) {
         Plan plan = unsaved.get(name);
@@ -203,6 +232,7 @@ final class MailFiles {
         if (Files.exists(directory.hostsFile(name))) PrivateFiles.delete(directory.hostsFile(name));
         if (Files.exists(unpublishedMark(name))) PrivateFiles.delete(unpublishedMark(name));
         Files.deleteIfExists(refusedToken(name));
+        Files.deleteIfExists(movingToken(name));
         OneCopyStorage.delete(directory.mailFile(name));
     }
 
@@ -237,6 +267,7 @@ final class MailFiles {
         String name = plan.name();
         boolean isBackup = Files.exists(directory.hostsFile(name)) && !directory.isMarkedAsMailbox(name);
         try (Storage here = SpoolingStorage.withLeftSpool(directory.mailFile(name), openOneCopy(name))) {
+            tryToNoteMove(name, token);
             var move = new Move(new FileMail(here, converter), hosted, indexSpaceBeside(name)::newRows);
             StorageFailure refusal = move.run(() -> freeze(plan, token)).orElse(null);
             if (refusal != null && !isBackup && !move.hasEnded()) throw keepOneCopy(name, refusal);
@@ -244,7 +275,22 @@ final class MailFiles {
         }
         directory.markMailbox(name, false);
         Files.deleteIfExists(refusedToken(name));
+        Files.deleteIfExists(movingToken(name));
         OneCopyStorage.delete(directory.mailFile(name));
+    }
+
+    /** A full disk must not keep its mail from moving. */
+    private void tryToNoteMove(String name, Token token) throws Problem {
+        try {
+            PrivateFiles.replace(movingToken(name), token.revealText().getBytes(StandardCharsets.ISO_8859_1));
+        } catch (IOException e) {
+            LoggerFactory.getLogger("mail").debug("Cannot save the token of a move: {}", e.getMessage());
+        }
+    }
+
+    /** It is only for erasing the upload of a move that is cut short. */
+    private Path movingToken(String name) throws Problem {
+        return directory.hostsFile(name).resolveSibling(name + ".moving-token");
     }
 
     private void freeze(Plan plan, Token token) throws StorageFailure {

@@ -44,6 +44,9 @@ public final class Mailbox implements Destination.Listener {
     /** The life of a lease set. With no renewal for so long, another router may have come and gone unnoticed. */
     private static final long ABSENCE_MILLIS = 24_000;
 
+    /** Only a call tells it that a host has been replaced, and it must learn that while one that it knows still runs. */
+    private static final long GREETING_MILLIS = 60_000;
+
     private final Plan plan;
     private final MailLoop loop;
     private final StorageJobs jobs;
@@ -55,6 +58,7 @@ public final class Mailbox implements Destination.Listener {
     private final Destination destination;
     private final Timer loadingTimeout;
     private final Timer slowWrite;
+    private final Timer greeting;
     private final Sleep sleep;
     private final Runnable stopListening;
     private @Nullable StorageFailure unavailable;
@@ -90,6 +94,7 @@ public final class Mailbox implements Destination.Listener {
                 .open(plan.keys(), plan.publishes() && (plan.token() == null || !sleep.isEnabled()), this);
         stopListening = sleep.listen(this::onOnline);
         slowWrite = loop.timers().timer(this::onSlowWrite);
+        greeting = loop.timers().timer(this::probe);
         renewedAt = loop.wallClock();
         readerLeftAt = loop.timers().now();
         loadingTimeout = loop.timers().after(LONGEST_LOADING_MILLIS, () -> refuseMail(stillLoading()));
@@ -167,6 +172,12 @@ public final class Mailbox implements Destination.Listener {
         return groupCommit.liveStream(label);
     }
 
+    /** The newest open stream, but for the one with that label, that a sender who cannot be called began with that key's digest. */
+    public @Nullable Stream liveRepeat(byte[] key, String label) {
+        Stream newest = groupCommit.liveStreamWithKey(key);
+        return Objects.equals(newest, liveStream(label)) ? null : newest;
+    }
+
     @Override
     public void onMessage(Stream stream, long seq, Message message, long deadline) {
         Object readersLabel = cursor == null ? null : cursor.reader().labelOf(stream);
@@ -222,8 +233,13 @@ public final class Mailbox implements Destination.Listener {
         if (cursor != null) cursor.reader().onClosed(stream, reason);
     }
 
+<<<<<<< HEAD
     public boolean publishes() {
         return plan.publishes();
+=======
+    StorageJobs jobs() {
+        return jobs;
+>>>>>>> 49cdf6746 (WIP2)
     }
 
     Plan plan() {
@@ -326,6 +342,7 @@ public final class Mailbox implements Destination.Listener {
     void close(Runnable then) {
         loadingTimeout.cancel();
         slowWrite.cancel();
+        greeting.cancel();
         sweeps.stop();
         stopListening.run();
         groupCommit.stop();
@@ -411,6 +428,7 @@ public final class Mailbox implements Destination.Listener {
                     onNotAway(false);
                     if (!hasBeenAnswered) warmUp();
                     hasBeenAnswered = true;
+                    if (plan.token() != null && !sleep.isEnabled() && !jobs.isStopped()) greeting.after(GREETING_MILLIS);
                 },
                 failure -> {
                     if (failure.kind() == Kind.CONGESTED) onNotAway(true);

@@ -112,6 +112,7 @@ public final class MailboxCursor {
                         case DONE, NOTHING -> it.failure();
                         case AMBIGUOUS -> new AmbiguousLabel(false);
                         case UNPROVEN -> new AmbiguousLabel(true);
+                        case UNFOUND -> StorageFailure.unfound();
                     });
         });
         if (isTaken && shown.getOrDefault(stream, -1L) < seq) holdBack(stream);

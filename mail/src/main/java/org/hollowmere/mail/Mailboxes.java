@@ -320,6 +320,7 @@ public final class Mailboxes {
                     mailbox.onLoaded(store);
 
                     if (token != null) loop.timers().after(TRIAL_MILLIS, () -> endTrial(mailbox));
+                    else new MoveCleanup(loop, files, mailbox).begin();
                     // The newest first, since it may have been started in place of an earlier one that hangs.
                     waiting.reversed().forEach(Runnable::run);
                     onOpen.accept(mailbox);

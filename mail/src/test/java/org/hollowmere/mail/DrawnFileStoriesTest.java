@@ -55,7 +55,7 @@ class DrawnFileStoriesTest {
     private final Map<String, Flow> flows = new LinkedHashMap<>();
     private final List<String> open = new ArrayList<>();
     private long now = 1_800_000_000_000L;
-    private boolean wasDamaged;
+    private boolean mayHaveFalseGaps;
     private Random random;
     private Path file;
     private MailStore store;
@@ -129,7 +129,7 @@ class DrawnFileStoriesTest {
                 boolean hasGap = requireNonNull(it.posting()).followsGap();
                 if (it.seq() - 1 > flow.acknowledged && flow.lost.contains(it.seq() - 1))
                     assertThat(hasGap).as("a gap").isTrue();
-                else if (!wasDamaged) assertThat(hasGap).isFalse();
+                else if (!mayHaveFalseGaps) assertThat(hasGap).isFalse();
             }
         });
         assertThat(shown).allMatch(it -> flows.containsKey(it.message().stream()), "in its stream");
@@ -165,7 +165,7 @@ class DrawnFileStoriesTest {
         }
         OneCopyStorage.salvage(file);
         Thread.sleep(2); // The damaged file is named by the millisecond.
-        wasDamaged = true;
+        mayHaveFalseGaps |= section == Section.PARCELS || section == Section.OWN;
         restart();
         before.removeAll(stored());
         before.forEach(it ->

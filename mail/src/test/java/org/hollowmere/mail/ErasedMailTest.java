@@ -37,6 +37,8 @@ class ErasedMailTest {
     private static final String STREAM = StreamLabels.of(1);
     private static final Name FLOOR = new Name(Section.OWN, Position.START.withCount(2));
 
+    private static final Name TALLY = new Name(Section.OWN, Position.START.withCount(3));
+
     private long sent;
     private long now = 1_800_000_000_000L;
     private MailStore.Inflow inflow = new MailStore.Inflow(0, 0, new byte[0]);
@@ -125,6 +127,41 @@ class ErasedMailTest {
                 .containsExactly(true);
     }
 
+    @Test
+    void aSalvageThatLosesOnlyAnAckLeavesNoGap() throws Exception {
+        for (int seq = 0; seq < 2; seq++) store(message(seq, "message " + seq));
+        ack(0);
+        store.close();
+        execute("UPDATE records SET bytes = zeroblob(length(bytes)) WHERE substr(id, 1, 1) = x'08'");
+        OneCopyStorage.salvage(file);
+        reopen();
+
+        assertThat(gaps()).containsExactly(false);
+    }
+
+    /** That release kept no tally, and its floor could take an ack whose stream went on. */
+    @Test
+    void norDoesABackupOfB664abbb() throws Exception {
+        for (int seq = 0; seq < 2; seq++) store(message(seq, "message " + seq));
+        ack(0);
+        loseTheFacts();
+        records().erase(List.of(TALLY));
+        store.close();
+        file = Files.copy(file, file.resolveSibling("backup.db"));
+        reopen();
+
+        assertThat(store.storage().continuity().restored()).isTrue();
+        assertThat(gaps()).containsExactly(false);
+    }
+
+    @Test
+    void butItsSalvageDoes() throws Exception {
+        for (int seq = 0; seq < 3; seq++) store(message(seq, "message " + seq));
+        records().erase(List.of(TALLY));
+
+        assertThatTheSecondLeavesAGap();
+    }
+
     /** The release b664abbb raised it past the epoch in which it went on storing. */
     @Test
     void alsoBelowAFloorThatIsTooHigh() throws Exception {
@@ -162,6 +199,19 @@ class ErasedMailTest {
         assertThat(Mail.read(store))
                 .map(it -> requireNonNull(it.message().posting()).followsGap())
                 .containsExactly(false, true);
+    }
+
+    private List<Boolean> gaps() throws StorageFailure {
+        return Mail.read(store).stream()
+                .map(it -> requireNonNull(it.message().posting()).followsGap())
+                .toList();
+    }
+
+    private void execute(String command) throws SQLException {
+        try (var other = DriverManager.getConnection("jdbc:sqlite:" + file.toUri());
+                var statement = other.createStatement()) {
+            assertThat(statement.executeUpdate(command)).isPositive();
+        }
     }
 
     private void emptyAndRaiseTheFloor() throws StorageFailure {

@@ -20,6 +20,11 @@ interface DestinationBinding {
         return null;
     }
 
+    /** An open stream on which a sender who cannot be called has repeated the keyed message that began that one. */
+    default @Nullable Stream repeatOf(String label) {
+        return null;
+    }
+
     /** Whether a send on that label of the router's opens such a stream, when the peer's own has ended. */
     default boolean outlivesItsStream(String label) {
         return false;

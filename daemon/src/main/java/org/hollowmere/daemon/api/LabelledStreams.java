@@ -71,11 +71,16 @@ final class LabelledStreams implements Outbox.Listener {
             Recipient peer = peerOfNew(name, to, binding);
             if (peer == null) throw whyUnknown(name);
             try {
-                Stream stream = peer.connect(binding);
-                labelled = add(label, stream);
-                next = message.withHeader(binding.outbox()
-                        .headingOf(stream, label, binding.ticketOf(answers != null ? answers : name))
-                        .toBytes());
+                Stream repeat = answers == null ? null : binding.repeatOf(answers);
+                if (repeat != null && of(repeat) == null) {
+                    labelled = add(label, repeat);
+                } else {
+                    Stream stream = peer.connect(binding);
+                    labelled = add(label, stream);
+                    next = message.withHeader(binding.outbox()
+                            .headingOf(stream, label, binding.ticketOf(answers != null ? answers : name))
+                            .toBytes());
+                }
             } catch (Refused e) {
                 // Otherwise a send pipelined behind this one might open the stream, and arrive as its first message.
                 retire(label);

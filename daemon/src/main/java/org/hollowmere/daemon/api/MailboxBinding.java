@@ -42,11 +42,13 @@ final class MailboxBinding implements DestinationBinding, Reader {
     /**
      * What a peer's stream says of answers.
      *
+     * @param key as in {@link Origin}
      * @param outlivesStream whether a send on its label opens a new stream, once the peer's has ended
      */
     private record ReturnPath(
             Address from,
             byte[] header,
+            byte[] key,
             @Nullable String replyTo,
             byte[] ticket,
             @Nullable Object answers,
@@ -112,6 +114,12 @@ final class MailboxBinding implements DestinationBinding, Reader {
         if (path == null) return null;
 
         return path.replyTo == null ? new Recipient.Online(path.from) : Recipient.parse(path.replyTo);
+    }
+
+    @Override
+    public @Nullable Stream repeatOf(String label) {
+        ReturnPath path = returnPaths.get(label);
+        return path == null ? null : mailbox.liveRepeat(path.key, label);
     }
 
     @Override
@@ -195,21 +203,12 @@ final class MailboxBinding implements DestinationBinding, Reader {
     public boolean onStoredMessage(StoredMessage stored, boolean again, Runnable putBack) {
         int cost = stored.data().length + Client.BYTES_PER_MESSAGE;
         if (credit - cost < -MAX_OVERDRAFT_BYTES) return false;
-        Map<String, Object> line = Json.object(
-                "event",
-                "message",
-                "stream",
-                stored.label(),
-                "from",
-                stored.from().revealText(),
-                "seq",
-                stored.seq(),
-                "data",
-                stored.data());
+        Map<String, Object> line =
+                Json.object("stream", stored.label(), "from", stored.from().revealText(), "seq", stored.seq());
         if (again) line.put("again", true);
         StoredMessage.Posting posting = Objects.requireNonNull(stored.posting());
         line.put("stream_id", posting.streamId());
-        ReturnPath path = noteOrigin(stored.stream(), new Origin(stored.from(), posting.header(), posting.isInDrop()));
+        ReturnPath path = noteOrigin(stored.stream(), posting.origin());
         Object answers = posting.asked() != null ? posting.asked() : path.answers;
         if (answers != null) line.put("answers", answers);
         if (path.replyTo != null) line.put("reply_to", path.replyTo);
@@ -297,6 +296,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
             path = new ReturnPath(
                     origin.from(),
                     origin.header(),
+                    origin.key(),
                     heading.replyTo().map(DropAddress::revealText).orElse(null),
                     heading.ticket(),
                     outbox.labelAnsweredBy(heading, origin.from()).orElse(sentOn == null ? null : sentOn.label()),

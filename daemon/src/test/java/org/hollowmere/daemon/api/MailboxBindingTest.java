@@ -27,6 +27,7 @@ import org.hollowmere.mail.Mailbox;
 import org.hollowmere.mail.Mailboxes;
 import org.hollowmere.mail.Placement;
 import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.facts.Origin;
 import org.hollowmere.mail.send.Outbox;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
@@ -109,7 +110,12 @@ class MailboxBindingTest {
                 0,
                 new Address(new byte[Address.SIZE]),
                 new byte[0],
-                new StoredMessage.Posting("in-0000000000000001", new byte[0], false, null, false, 0));
+                new StoredMessage.Posting(
+                        "in-0000000000000001",
+                        new Origin(new Address(new byte[Address.SIZE]), new byte[0], false, new byte[0]),
+                        null,
+                        false,
+                        0));
 
         int shown = 0;
         while (shown < 10_000

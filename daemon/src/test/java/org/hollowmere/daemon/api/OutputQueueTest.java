@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import org.hollowmere.client.Json;
 import org.hollowmere.node.Budget;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutputQueueTest {
     private static final byte[] DATA = "forty bytes that must not arrive late...".getBytes(UTF_8);
@@ -219,18 +218,28 @@ class OutputQueueTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/stalls-under-large-loads.md")
     void andFourteenReadersOfMailboxes() throws IOException {
         var all = new Budget(19 << 20);
         byte[] large = new byte[1 << 20];
+        var sockets = new LinkedHashMap<OutputQueue, SlowSocket>();
+        var putBack = new ArrayList<OutputQueue>();
         for (int i = 0; i < 14; i++) {
             var stuck = new OutputQueue(all, () -> {});
-            stuck.addStoredMessage(Map.of("data", large), large, () -> {});
-            stopInMidLine(stuck);
+            stuck.addStoredMessage(Map.of("seq", 0), large, () -> putBack.add(stuck));
+            sockets.put(stuck, stopInMidLine(stuck));
         }
 
         assertThat(new OutputQueue(all, () -> {}).addMessage("s", "x", 0, large, new Fate()))
                 .isTrue();
+
+        assertThat(putBack).hasSize(1);
+        for (var each : sockets.entrySet()) {
+            each.getValue().room = Integer.MAX_VALUE;
+            each.getKey().flush(each.getValue(), ByteBuffer.allocate(1 << 16));
+            assertThat(each.getValue().lines())
+                    .map(line -> line.get("event"))
+                    .containsExactly(putBack.contains(each.getKey()) ? "withdrawn" : "message");
+        }
     }
 
     @Test

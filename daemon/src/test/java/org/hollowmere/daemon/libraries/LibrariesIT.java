@@ -26,7 +26,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The same cases for each client of the application socket, on real routers. Java's has no handlers, and does not connect again. */
 class LibrariesIT {
@@ -259,7 +258,6 @@ class LibrariesIT {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/keyed-request-is-never-answered.md")
     void aThrowawaysKeyedRequestIsAnsweredWhenItIsRepeatedAfterARestart() throws Exception {
         try (Peer bot = Library.PYTHON
                         .startPuppet(NETWORK.data(BOTS), "asked-twice", "file")

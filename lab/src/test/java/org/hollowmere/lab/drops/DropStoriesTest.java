@@ -799,7 +799,7 @@ class DropStoriesTest {
             DropAddress drop = owner.address();
             new Sender(world, owner).sendAndWait("hello", friend.address());
             assertThat(friend.readAll()).containsExactly("hello/0");
-            assertThat(Heading.of(friend.read.getFirst().posting().header(), drop.owner())
+            assertThat(Heading.of(friend.read.getFirst().posting().origin().header(), drop.owner())
                             .replyTo()
                             .map(DropAddress::revealText))
                     .contains(drop.revealText());

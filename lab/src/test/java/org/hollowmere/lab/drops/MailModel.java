@@ -503,11 +503,9 @@ final class MailModel {
     /** Of a keyed message that is unacknowledged, and that a connection has not been shown in any copy. */
     private boolean mayBeOvertaken(Copy copy) {
         Mail mail = copy.mail;
-        // The reader has acknowledged something behind it. Beside a liar, an ack that has passed another copy can look
-        // like the message's own.
-        boolean isPassed = acks.stream()
-                .flatMap(it -> it.upTo.copy.before().stream())
-                .anyMatch(it -> it == copy || (it.mail == mail && excuses.contains(Excuse.LIAR)));
+        // Beside a liar, an ack that has passed a repeat can look like the message's own.
+        boolean isPassed = excuses.contains(Excuse.LIAR)
+                && acks.stream().flatMap(it -> it.upTo.copy.before().stream()).anyMatch(it -> it.mail == mail);
         if (isPassed && !mail.showings.isEmpty()) return true;
         // An earlier release kept no trace of a resend.
         boolean mayBeUnstored = (isOfEarlierRelease || copy.sentAt <= upgradedAt) && mail.copies.getFirst() != copy;

@@ -132,6 +132,39 @@ class RoomStoriesTest {
         });
     }
 
+    /** Real hosts took 80 s each. */
+    @Test
+    void anIdleMailboxLearnsOfHostsThatAreReplacedOneAfterAnother() throws Exception {
+        tell(() -> {
+            MailRouter router = opened(new Placement.Hosts(token));
+            router.leave();
+            world.sleep(300);
+            for (int seat = 0; seat < 3; seat++) {
+                world.replace(seat);
+                world.awaitAllServing();
+                world.sleep(40);
+            }
+
+            MailModel.Copy copy = send(streamTo(router), "after them");
+            world.sleep(60);
+
+            assertThat(copy.storedUntil).isPositive();
+        });
+    }
+
+    @Test
+    void andSaysWithoutAReaderThatItsGroupIsClosed() throws Exception {
+        tell(() -> {
+            MailRouter router = opened(new Placement.Hosts(token));
+            router.leave();
+            world.sleep(300);
+            world.hosts.subList(1, 3).forEach(it -> it.machine.kill());
+            world.sleep(100);
+
+            assertThat(router.warnings()).anyMatch(it -> it.contains("refusing mail"));
+        });
+    }
+
     @Test
     @ExpectedToFail(
             value = "journal/bugs/idle-mailbox-never-learns-its-new-hosts.md",
@@ -154,7 +187,6 @@ class RoomStoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/interrupted-move-keeps-the-quota.md", withExceptions = AssertionError.class)
     void theUploadOfAMoveThatIsNeverRepeatedGoes() throws Exception {
         tell(() -> {
             MailRouter router = opened(Placement.ONE_COPY);

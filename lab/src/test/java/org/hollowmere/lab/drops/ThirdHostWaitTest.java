@@ -9,7 +9,6 @@ import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.hosts.Token;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long a new run takes to show new mail while a host is silent, in virtual time. A round trip takes up to 1.2 s. */
 @Tag("slow")
@@ -22,7 +21,6 @@ class ThirdHostWaitTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/first-mail-waits-for-a-silent-host.md", withExceptions = AssertionError.class)
     void norAfterAnAckThatPassedAKeyedMessage() throws Exception {
         World.run(1, world -> assertThat(millisToNewMail(world, List.of(1))).isLessThan(SEVEN_ROUND_TRIPS_MILLIS));
     }

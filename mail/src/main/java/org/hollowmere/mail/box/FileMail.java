@@ -75,6 +75,11 @@ public final class FileMail implements MailStorage {
     }
 
     @Override
+    public boolean mayLackLetters() {
+        return file.mayLackParcels();
+    }
+
+    @Override
     public long quotaBytes() {
         return file.quotaBytes();
     }
@@ -169,7 +174,7 @@ public final class FileMail implements MailStorage {
     @Override
     public Map<Position, Finding> find(List<Position> letters) throws StorageFailure {
         Item item = file.get(new Name(Section.PARCELS, letters.getFirst())).orElse(null);
-        Finding missing = continuity().restored() ? Finding.Missing.LOST : Finding.Missing.ERASED;
+        Finding missing = mayLackLetters() ? Finding.Missing.LOST : Finding.Missing.ERASED;
         return Map.of(letters.getFirst(), item == null ? missing : new Finding.Stored(letterOf(item)));
     }
 

@@ -20,6 +20,11 @@ public interface MailStorage extends FactStore, AutoCloseable {
 
     Continuity continuity();
 
+    /** Whether a missing letter may not have been acknowledged. */
+    default boolean mayLackLetters() {
+        return continuity().restored();
+    }
+
     long quotaBytes();
 
     /** The highest {@link Position#began} of all runs that ended before this one began. It is quick when it is repeated. */

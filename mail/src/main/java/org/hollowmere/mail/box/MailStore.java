@@ -384,7 +384,7 @@ public final class MailStore implements AutoCloseable {
             sweeper.raiseFloor(
                     networkTime,
                     storage.isRemote() ? Platform.current().wallClock() : networkTime,
-                    storage.continuity().restored());
+                    storage.mayLackLetters());
             sweeper.erasePicks(picksWorthErasing, () -> inTurn(readings, ledger::prepare));
             return true;
         });
@@ -503,8 +503,7 @@ public final class MailStore implements AutoCloseable {
         StoredLetter letter = it.letter();
         var posting = new StoredMessage.Posting(
                 StreamLabels.of(it.name().stream()),
-                letter.header(),
-                letter.position().isInDrop(),
+                Origin.of(letter),
                 letter.label(),
                 it.followsGap(),
                 letter.sentAt());

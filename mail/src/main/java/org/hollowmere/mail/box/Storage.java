@@ -57,6 +57,9 @@ public interface Storage extends Records, AutoCloseable {
 
     Continuity continuity();
 
+    /** Whether damage may have taken a parcel that was not acknowledged. */
+    boolean mayLackParcels();
+
     long quotaBytes();
 
     /** The highest {@link Position#began} that it knows of. New mail goes behind it, whatever the clock says. */

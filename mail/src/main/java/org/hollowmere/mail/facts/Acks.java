@@ -6,11 +6,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.hollowmere.core.time.NetworkTime;
 import org.jspecify.annotations.Nullable;
 
-/** Turns what applications acknowledge into facts, and writes them. That needs no letter, and erases nothing. */
+/** Turns what applications acknowledge into facts, and writes them. That erases nothing, and reaches no mail that is stored later. */
 public final class Acks {
     /** By which two routers' clocks may differ. */
     public static final long CLOCK_MILLIS = 2 * NetworkTime.MAX_ERROR_MILLIS;
@@ -56,7 +55,9 @@ public final class Acks {
         /** Its label may mean more than one stream, so it was not written. */
         AMBIGUOUS,
         /** Another connection chose its label, and a host was not heard, which may know of another use. So it was not written. */
-        UNPROVEN
+        UNPROVEN,
+        /** No host that was heard has its message, and one was not heard. It must be sent again. */
+        UNFOUND
     }
 
     /**
@@ -80,7 +81,13 @@ public final class Acks {
     private final Facts facts;
     private final boolean isOneCopy;
     private final boolean knowsAllLabels;
+    private final boolean hasSoughtAtAll;
     private final long now;
+    private final List<Fact.Ack.Entry> entries = new ArrayList<>();
+
+    /** What requests name, and is not known to have been stored. */
+    private final List<MessageName> doubtful = new ArrayList<>();
+
     private final List<Key> done = new ArrayList<>();
     private final Set<Fact> labels = new LinkedHashSet<>();
     private final List<MessageName> unmet = new ArrayList<>();
@@ -90,8 +97,9 @@ public final class Acks {
 
     private final List<Runnable> onceWritten = new ArrayList<>();
 
-    private Acks(Facts facts, boolean isOneCopy, boolean knowsAllLabels, long now) {
+    private Acks(Facts facts, boolean isOneCopy, boolean knowsAllLabels, boolean hasSoughtAtAll, long now) {
         this.facts = facts;
+        this.hasSoughtAtAll = hasSoughtAtAll;
         this.isOneCopy = isOneCopy;
         this.knowsAllLabels = knowsAllLabels;
         this.now = now;
@@ -99,18 +107,18 @@ public final class Acks {
 
     /**
      * It takes one round trip. A label that another connection chose takes one more before it, to all three hosts: of the two that have
-     * recorded a use, one may lie.
+     * recorded a use, one may lie. A message of which this run knows nothing is first sought.
      */
     public static Outcome write(Ledger ledger, List<Request> asMade, long now) throws StorageFailure {
         List<Request> requests =
                 ledger.think(_ -> asMade.stream().map(Request::recalled).toList());
         boolean knowsAllLabels = requests.stream().anyMatch(Request::isCarried) && ledger.list(true);
-        Acks acks = ledger.think(facts -> new Acks(facts, ledger.isOneCopy(), knowsAllLabels, now));
+        boolean hasSoughtAtAll = ledger.isOneCopy() || seekDoubtful(ledger, requests, knowsAllLabels, now);
+        Acks acks = ledger.think(facts -> new Acks(facts, ledger.isOneCopy(), knowsAllLabels, hasSoughtAtAll, now));
         List<Resolved> resolved =
                 requests.stream().map(it -> ledger.think(_ -> acks.resolve(it))).toList();
         var all = new ArrayList<>(acks.labels);
-        all.addAll(Sweeper.asFacts(
-                resolved.stream().flatMap(it -> Stream.ofNullable(it.entry)).toList(), acks.done));
+        all.addAll(Sweeper.asFacts(acks.entries, acks.done));
         ledger.write(all);
         ledger.change(_ -> acks.onceWritten.forEach(Runnable::run));
         return new Outcome(resolved, acks.unmet);
@@ -119,6 +127,42 @@ public final class Acks {
     /** Whether each names a message that its own connection has been given. */
     public static boolean areOfWhatWasGiven(Ledger ledger, List<Request> requests) {
         return ledger.think(_ -> requests.stream().map(Request::recalled).allMatch(Request::isOfWhatWasGiven));
+    }
+
+    /** Meets the letters from the oldest on, until it has all that the requests name. False if it has not, and a host is unheard. */
+    private static boolean seekDoubtful(Ledger ledger, List<Request> requests, boolean knowsAllLabels, long now)
+            throws StorageFailure {
+        Acks trial = ledger.think(facts -> new Acks(facts, false, knowsAllLabels, false, now));
+        for (Request request : requests) ledger.change(_ -> trial.resolve(request));
+        if (trial.doubtful.isEmpty()) return true;
+
+        if (!knowsAllLabels) ledger.list(false);
+        try (LetterFeed feed = ledger.store().letters()) {
+            if (trial.findsAll(ledger, feed)) return true;
+            if (!ledger.list(true)) return false;
+
+            feed.poll();
+            var _ = trial.findsAll(ledger, feed);
+            return true;
+        }
+    }
+
+    private boolean findsAll(Ledger ledger, LetterFeed feed) throws StorageFailure {
+        while (true) {
+            ledger.change(_ -> doubtful.removeIf(this::hasBeenStored));
+            List<StoredLetter> page = doubtful.isEmpty() ? List.of() : feed.next();
+            if (page.isEmpty()) return doubtful.isEmpty();
+            page.forEach(ledger::meet);
+        }
+    }
+
+    /** That message, or a later one of its stream. */
+    private boolean hasBeenStored(MessageName name) {
+        Inventory inventory = facts.inventory();
+        return name.seq() <= Math.max(inventory.givenUpTo(name.stream()), inventory.writtenUpTo(name.stream()))
+                || inventory.letterReaching(name) != null
+                || facts.isReached(name, Long.MAX_VALUE)
+                || facts.named(name.stream(), name.seq()).iterator().hasNext();
     }
 
     private Resolved resolve(Request request) {
@@ -150,16 +194,29 @@ public final class Acks {
         if (seq < 0) return new Resolved(Result.NOTHING);
         var name = new MessageName(stream, seq);
         Inventory.Header letter = facts.inventory().letterReaching(name);
-        if (letter == null && seq > given && !facts.isReached(name, 0)) unmet.add(name);
-
-        // An ack of a message that is not known to exist must not reach mail that comes later.
-        boolean exists =
-                letter != null || seq <= Math.max(given, facts.inventory().writtenUpTo(stream));
-        long sentBy = Math.max(now + CLOCK_MILLIS, letter == null ? 0 : letter.sentAt());
-        var entry = new Fact.Ack.Entry(stream, seq, exists ? Long.MAX_VALUE : sentBy, true);
         settleKeys(progress, new MessageName(stream, Math.min(seq, given)), seq);
         onceWritten.add(() -> progress.origins().onAcknowledged(name));
-        return new Resolved(Result.DONE, entry, letter == null ? null : letter.position());
+        if (seq > given && !hasBeenStored(name)) return resolveBeyondEnd(name, given);
+
+        if (letter == null && seq > given && !facts.isReached(name, 0)) unmet.add(name);
+        entries.add(new Fact.Ack.Entry(stream, seq, Long.MAX_VALUE, true));
+        return new Resolved(Result.DONE, entries.getLast(), letter == null ? null : letter.position());
+    }
+
+    /** It reaches what is stored, and what is too old to be on its way: that may have expired, or be on a host that is unheard. */
+    private Resolved resolveBeyondEnd(MessageName name, long given) {
+        doubtful.add(name);
+        long settled = now - 1000 * Planner.SETTLED_SECONDS;
+        boolean isSure = hasSoughtAtAll;
+        // An earlier try is dated as this one is, and came after the message was shown.
+        for (Facts.MetAck earlier : facts.acks(name.stream(), name.seq()))
+            isSure |= earlier.entry().sentBy() + 1000 * Planner.SETTLED_SECONDS + CLOCK_MILLIS <= settled;
+
+        entries.add(new Fact.Ack.Entry(name.stream(), name.seq(), settled, true));
+        long last = Math.max(given, facts.inventory().givenUpTo(name.stream()));
+        for (Inventory.Header it : facts.inventory().letters(name.stream(), last)) last = it.last();
+        if (last >= 0) entries.add(new Fact.Ack.Entry(name.stream(), last, Long.MAX_VALUE, false));
+        return new Resolved(isSure ? Result.DONE : Result.UNFOUND, entries.getLast(), null);
     }
 
     /** No reader has been shown more of that stream. That is known of a file's streams, and of the ones that this run stores. */

@@ -43,6 +43,11 @@ public interface FactStore {
      */
     boolean list(boolean ofAll, Sink sink) throws StorageFailure;
 
+    /** Whether some host has not answered at all in this run. It does not wait. */
+    default boolean hasUnheardHost() {
+        return false;
+    }
+
     /**
      * The first phase of Paxos: writes a ballot, and then {@linkplain #list lists} at two hosts that have it.
      *

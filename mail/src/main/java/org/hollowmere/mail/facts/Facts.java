@@ -59,6 +59,7 @@ final class Facts {
     /** It counts the listings that have begun. */
     private long clock;
 
+    private long forgottenBefore;
     private long heardTwoAt;
     private long heardAllAt;
     private long floor;
@@ -153,7 +154,17 @@ final class Facts {
 
     /** Forgets some of what it had learned before that listing began. Returns where to go on, or null. */
     long @Nullable [] forget(long[] from, long listing) {
+        forgottenBefore = listing;
         return space.forget(from, listing);
+    }
+
+    /** The listing before which all letters have long been erased. */
+    long forgottenBefore() {
+        return forgottenBefore;
+    }
+
+    long clock() {
+        return clock;
     }
 
     long floor() {
@@ -222,6 +233,14 @@ final class Facts {
     /** The keyed messages of that stream that picks tell of, from that {@code seq} on. */
     Iterable<Named> named(long stream, long from) {
         return names.from(stream, from);
+    }
+
+    /** Those that picks say have that message. Two tries of a move may both have brought it. */
+    List<Position> lettersOf(Named message) {
+        return copiesOf(message.key).stream()
+                .filter(it -> it.name.equals(message.name))
+                .map(Copy::letter)
+                .toList();
     }
 
     /** Those that reach that {@code seq}. */

@@ -2,6 +2,7 @@ package org.hollowmere.mail.facts;
 
 import java.time.Duration;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.WireWriter;
 
 /**
  * That by which a mailbox knows a message that is sent again: a digest of its sender and its key, and the time of this copy.
@@ -18,6 +19,10 @@ public record Key(long high, long low, long sentAt, boolean isInDrop) {
     /** From a digest of 16 bytes. */
     public static Key of(byte[] digest, long sentAt, boolean isInDrop) {
         return new Key(Bytes.i64(digest, 0), Bytes.i64(digest, Long.BYTES), sentAt, isInDrop);
+    }
+
+    public byte[] digest() {
+        return new WireWriter().i64(high).i64(low).toBytes();
     }
 
     /** A message with its digest that is sent by then repeats it. */

@@ -1,13 +1,19 @@
 package org.hollowmere.mail.facts;
 
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +24,13 @@ public final class Ledger {
     /** The low bits of a ballot are random, so that two routers hardly ever have the same. */
     private static final int BALLOT_STEP = 1 << 15;
 
+    /** After it is outbid, it waits for up to so many times as long as its last bid took. */
+    private static final int BACKOFF_ROUNDS = 4;
+
+    private static final Duration LONGEST_ROUND = Duration.ofSeconds(4);
     private static final int MAX_PICKS_PER_BALLOT = 1 << 23;
+
+    private static final Duration UNHEARD_HOST_WITHIN = Duration.ofSeconds(2);
 
     private final FactStore store;
     private final Facts facts;
@@ -32,6 +44,11 @@ public final class Ledger {
 
     private long highestBallot;
     private long picks;
+
+    /** Whether the last try to have picks chosen has failed for another run's ballot. */
+    private boolean wasOutbid;
+
+    private Duration lastPreparing = Duration.ZERO;
 
     /**
      * It knows nothing yet.
@@ -54,6 +71,24 @@ public final class Ledger {
         change(it -> it.onListed(beganAt, isOfAll));
         hasListed = true;
         return isOfAll;
+    }
+
+    /** For a reader who waits. A host that the run has been calling in vain gets only a moment, though its listing goes on. */
+    void listAllThatAnswer() throws StorageFailure {
+        if (!store.hasUnheardHost()) {
+            list(true);
+            return;
+        }
+        var ofAll = new CompletableFuture<Boolean>();
+        Platform.current().start(() -> {
+            try {
+                ofAll.complete(list(true));
+            } catch (StorageFailure | Rows.Failed _) {
+                ofAll.complete(false);
+            }
+        });
+        list(false);
+        pause(ofAll, UNHEARD_HOST_WITHIN);
     }
 
     public boolean hasListed() {
@@ -169,7 +204,16 @@ public final class Ledger {
             return true;
         }
         if (ballot == 0 || picks > MAX_PICKS_PER_BALLOT) {
-            var _ = prepare();
+            // Runs that bid again at once would only keep outbidding each other.
+            if (wasOutbid)
+                pause(
+                        new CompletableFuture<>(),
+                        lastPreparing
+                                .multipliedBy(random.nextInt(BACKOFF_ROUNDS * 16))
+                                .dividedBy(16));
+            long began = Platform.current().nanoTime();
+            wasOutbid = !prepare();
+            lastPreparing = Collections.min(List.of(Futures.since(began), LONGEST_ROUND));
             return false;
         }
         var all = new ArrayList<Fact>(others);
@@ -178,6 +222,7 @@ public final class Ledger {
         highestBallot = Math.max(highestBallot, store.write(all));
         if (Math.max(highestBallot, think(Facts::highestBallot)) > ballot) ballot = 0;
         else learn(all, true);
+        wasOutbid = ballot == 0;
         return ballot != 0;
     }
 
@@ -193,6 +238,14 @@ public final class Ledger {
         if (highestBallot == wanted) ballot = wanted;
         picks = 0;
         return ballot != 0;
+    }
+
+    private static void pause(CompletableFuture<?> until, Duration most) throws StorageFailure {
+        try {
+            var _ = Futures.completesWithin(until, most);
+        } catch (InterruptedIOException _) {
+            throw StorageFailure.offline();
+        }
     }
 
     private synchronized void learn(List<? extends Fact> some, boolean isWritten) {

@@ -25,15 +25,17 @@ final class Origins {
     Origins(Table.Space space, LongUnaryOperator shownUpTo) {
         this.shownUpTo = shownUpTo;
         origins = space.table(
-                it -> List.of(it.stream, it.origin.from().reveal(), it.origin.header(), it.origin.isInDrop()),
-                in -> new Kept(in.number(), new Origin(new Address(in.bytes()), in.bytes(), in.flag())));
+                it -> List.of(
+                        it.stream,
+                        it.origin.from().reveal(),
+                        it.origin.header(),
+                        it.origin.isInDrop(),
+                        it.origin.key()),
+                in -> new Kept(in.number(), new Origin(new Address(in.bytes()), in.bytes(), in.flag(), in.bytes())));
     }
 
     void onShown(long stream, StoredLetter letter) {
-        if (!origins.has(stream))
-            origins.add(new Kept(
-                    stream,
-                    new Origin(letter.from(), letter.header(), letter.position().isInDrop())));
+        if (!origins.has(stream)) origins.add(new Kept(stream, Origin.of(letter)));
     }
 
     void onAcknowledged(MessageName upTo) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Planner {
     /** A sender has given a letter up this long after its time, so a later one shows that it had its receipt. */
-    private static final long SETTLED_SECONDS = 90;
+    static final long SETTLED_SECONDS = 90;
 
     /** What becomes of a letter. */
     sealed interface Step {
@@ -57,7 +57,8 @@ final class Planner {
         /** An earlier letter of its stream waits. */
         record Queue() implements Obstacle {}
 
-        record Predecessor() implements Obstacle {}
+        /** That letter of its stream has not been met. It is its predecessor, or an earlier one with a repeat of unread mail. */
+        record Predecessor(Position letter) implements Obstacle {}
 
         /** Another copy of one of its messages is picked, and has not been shown. */
         record OtherCopy(Facts.Copy pick) implements Obstacle {}
@@ -112,6 +113,8 @@ final class Planner {
         if (letter.position().compareTo(place.letter()) <= 0
                 || facts.inventory().isErased(letter.position())) return new Step.Ignore(letter);
         if (isBehindAnother(letter)) return new Step.Wait(letter, new Obstacle.Queue());
+        Obstacle passed = obstacleBehindAck(letter, place);
+        if (passed != null) return new Step.Wait(letter, passed);
         if (followsOn(letter, place)) return take(letter, place, null);
 
         Missing why = discarded.contains(letter.previous())
@@ -119,7 +122,7 @@ final class Planner {
                 : progress.whyAbsent(letter.stream(), letter.previous());
         if (why == Missing.NEVER_STORED && !letter.isPreviousStored()) return new Step.Discard(letter);
         if (why == null || why == Missing.UNHEARD || (why == Missing.LOST && !hadReceipt(letter)))
-            return new Step.Wait(letter, new Obstacle.Predecessor());
+            return new Step.Wait(letter, new Obstacle.Predecessor(letter.previous()));
         if (why == Missing.ERASED) return take(letter, place, null);
         long from = facts.ackedUpTo(letter.stream(), place.seq(), timeOf(letter.previous(), letter.sentAt())) + 1;
         return take(letter, place, from < letter.first() ? new Fact.Skip.Range(from, letter.first() - 1) : null);
@@ -131,6 +134,26 @@ final class Planner {
         for (Progress.Waiting other : progress.waiting().with(letter.stream()))
             if (!settled.contains(other.position())) return other.position().compareTo(letter.position()) < 0;
         return false;
+    }
+
+    /** An ack may have passed a repeat whose original is unread. What follows must wait for that on every connection. */
+    private @Nullable Obstacle obstacleBehindAck(StoredLetter letter, Place place) {
+        if (letter.previous().compareTo(place.letter()) <= 0) return null;
+
+        for (Facts.Named it : facts.named(letter.stream(), place.seq() + 1)) {
+            if (it.name().seq() >= letter.first()) break;
+            if (!facts.isSkipped(it.name()) || facts.standingOf(it.key()) != Standing.UNREAD) continue;
+            if (isAmong(it.key(), keys) || progress.hasShown(it.key())) continue;
+
+            for (Position earlier : facts.lettersOf(it))
+                if (earlier.compareTo(place.letter()) > 0
+                        && earlier.compareTo(letter.position()) < 0
+                        && !settled.contains(earlier)
+                        && !facts.inventory().isErased(earlier)
+                        && progress.whyAbsent(letter.stream(), earlier) == null)
+                    return new Obstacle.Predecessor(earlier);
+        }
+        return null;
     }
 
     /** Whether all before it on its stream has been taken or acknowledged. */

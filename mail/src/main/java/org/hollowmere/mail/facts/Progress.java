@@ -1,6 +1,7 @@
 package org.hollowmere.mail.facts;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** How far one connection has come. It ends with the connection, and is for one thread at a time. */
@@ -38,8 +39,11 @@ final class Progress {
     private final Table<Long> stuck;
     private final Origins origins;
 
-    Progress(Rows rows) {
-        var space = new Table.Space(rows, () -> 0);
+    private long forgottenBefore;
+
+    /** The clock is that of the {@link Facts}. */
+    Progress(Rows rows, LongSupplier clock) {
+        var space = new Table.Space(rows, clock);
         places = space.table(
                 it -> List.of(it.stream, it.letter, it.seq, it.owesGap, it.isUnderId),
                 in -> new Place(in.number(), in.position(), in.number(), in.flag(), in.flag()));
@@ -60,6 +64,14 @@ final class Progress {
         due = space.numbers();
         stuck = space.numbers();
         origins = new Origins(space, stream -> placeIn(stream).seq);
+    }
+
+    /** As the facts do. Only what its labels mean is kept for as long as the connection lasts. */
+    void forget(long listing) {
+        if (listing <= forgottenBefore) return;
+
+        forgottenBefore = listing;
+        for (Table<?> table : List.of(places, keys, shown, absent, givenUp, given)) table.forget(listing);
     }
 
     Place placeIn(long stream) {

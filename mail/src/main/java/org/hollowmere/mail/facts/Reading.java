@@ -48,13 +48,14 @@ public final class Reading implements AutoCloseable {
         this.ledger = ledger;
         this.rows = rows;
         feed = ledger.store().letters();
-        progress = new Progress(rows);
+        progress = new Progress(rows, () -> ledger.think(Facts::clock));
         reader = new Planner.Reader(connection, new Labels(), progress, isNew);
     }
 
     /** The next few messages, or none if it has shown all that it can for now. */
     public List<Showing> next(long now) throws StorageFailure {
         listIfDue();
+        ledger.change(facts -> progress.forget(facts.forgottenBefore()));
         if (mustAskAgain) {
             mustAskAgain = false;
             ledger.change(_ -> progress.stuck().clear());
@@ -149,7 +150,7 @@ public final class Reading implements AutoCloseable {
         page.forEach(ledger::meet);
         for (int plans = 0; plans < MAX_PLANS; plans++) {
             List<Step> steps = ledger.think(facts -> Planner.plan(facts, reader, page, now));
-            if (steps.stream().anyMatch(it -> obstacleOf(it) instanceof Obstacle.Listing)) ledger.list(true);
+            if (steps.stream().anyMatch(it -> obstacleOf(it) instanceof Obstacle.Listing)) ledger.listAllThatAnswer();
             else if (record(steps)) return ledger.think(facts -> commit(facts, steps));
         }
         throw new StorageFailure(
@@ -264,7 +265,8 @@ public final class Reading implements AutoCloseable {
             for (Step step : steps) {
                 Finding finding = awaitedBy(step).map(found::get).orElse(null);
                 Obstacle obstacle = obstacleOf(step);
-                if (finding == Finding.Missing.ERASED && obstacle instanceof Obstacle.Predecessor)
+                if (finding == Finding.Missing.ERASED
+                        && new Obstacle.Predecessor(step.letter().previous()).equals(obstacle))
                     facts.inventory().onErasedBefore(step.letter());
                 boolean isStuck = finding != null ? !note(step, finding, next) : obstacle instanceof Obstacle.Queue;
                 if (isStuck) progress.stuck().add(step.letter().stream());
@@ -277,7 +279,7 @@ public final class Reading implements AutoCloseable {
 
     private static Optional<Position> awaitedBy(Step step) {
         return switch (obstacleOf(step)) {
-            case Obstacle.Predecessor() -> Optional.of(step.letter().previous());
+            case Obstacle.Predecessor(Position letter) -> Optional.of(letter);
             case Obstacle.OtherCopy(Facts.Copy pick) -> Optional.of(pick.letter());
             case null, default -> Optional.empty();
         };
@@ -295,7 +297,7 @@ public final class Reading implements AutoCloseable {
         if (pick != null) return progress.giveUp(pick, false);
         // A sender can name any letter as its predecessor.
         Finding.Missing why = finding instanceof Finding.Missing it ? it : Finding.Missing.NEVER_STORED;
-        return progress.onAbsent(stream, waits.letter().previous(), why);
+        return progress.onAbsent(stream, awaitedBy(waits).orElseThrow(), why);
     }
 
     /** Last, and one at a time. A pick that only waits for other picks will come. One behind a missing letter may not. */

@@ -61,6 +61,13 @@ public final class StorageFailure extends Exception {
                 "Nothing that was confirmed is lost. Send less from this router, and ask their operator to run `hollowmere mail-hosts status`.");
     }
 
+    public static StorageFailure unfound() {
+        return new StorageFailure(
+                Kind.UNAVAILABLE,
+                "Two mail hosts do not have that message, and the third does not answer.",
+                "If you have been shown it, send the acknowledgement again. It needs no third host after 100 s.");
+    }
+
     public static StorageFailure unreadable(Malformed cause) {
         return new StorageFailure(
                 Kind.DAMAGED,

@@ -81,7 +81,11 @@ final class Table<R> {
 
         /** Removes some of the rows, from that one on, that were added before that time. Returns where to go on, if anywhere. */
         long @Nullable [] forget(long[] from, long before) {
-            List<Rows.Row> page = rows.between(from, new long[] {tables}, LONGEST_PAGE);
+            return forget(from, tables, before);
+        }
+
+        private long @Nullable [] forget(long[] from, long nextTable, long before) {
+            List<Rows.Row> page = rows.between(from, new long[] {nextTable}, LONGEST_PAGE);
             for (Rows.Row row : page) if (row.stamp() < before) rows.remove(row.fields());
             return page.isEmpty() ? null : behind(page.getLast());
         }
@@ -116,6 +120,11 @@ final class Table<R> {
 
     void clear(Object... prefix) {
         for (R record : with(prefix)) remove(record);
+    }
+
+    /** Removes the records that were added before that time. */
+    void forget(long before) {
+        for (long[] from = {id}; from != null; ) from = space.forget(from, id + 1, before);
     }
 
     boolean has(Object... prefix) {

@@ -24,8 +24,10 @@ import org.hollowmere.store.disk.LocalStore;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Tag;
 import org.hollowmere.store.sql.Database;
 import org.hollowmere.text.Problem;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
@@ -39,6 +41,8 @@ public final class OneCopyStorage implements Storage {
     static final long KEPT_FREE_BYTES = 3 << 19;
 
     private static final int PAGE_BYTES = 1 << 20;
+    private static final Tag PARCELS = LocalRecords.box(Section.PARCELS);
+    private static final String DAMAGED = "-damaged-";
     public static final String SALVAGE = " Or open the mailbox with \"salvage\": true, which keeps what is intact.";
 
     @FunctionalInterface
@@ -63,6 +67,11 @@ public final class OneCopyStorage implements Storage {
     /** What the file's stamp may be. There are two after a commit that has failed. */
     private List<Stamp> onDisk;
 
+    private volatile boolean mayLackParcels;
+
+    /** It stands for the file's until one is written, or null if the file's is right. */
+    private @Nullable Tally unwrittenTally;
+
     private OneCopyStorage(Path file, LocalStore store, long quotaBytes, ScratchSpace index)
             throws IOException, Malformed {
         this.index = index;
@@ -73,6 +82,7 @@ public final class OneCopyStorage implements Storage {
         reserve = new AckReserve(file);
         stamp = readStamp();
         onDisk = List.of(stamp);
+        checkTally();
     }
 
     /** One that holds no room for an index. */
@@ -118,7 +128,7 @@ public final class OneCopyStorage implements Storage {
     public static void salvage(Path file, Salvager salvager) throws StorageFailure {
         explaining(file, () -> {
             Path aside = file.resolveSibling(
-                    file.getFileName() + "-damaged-" + Platform.current().wallClock());
+                    file.getFileName() + DAMAGED + Platform.current().wallClock());
             PrivateFiles.settle(Files.copy(file, aside));
             Path log = Path.of(file + "-wal");
             if (Files.exists(log)) PrivateFiles.settle(Files.copy(log, Path.of(aside + "-wal")));
@@ -168,6 +178,11 @@ public final class OneCopyStorage implements Storage {
     @Override
     public Continuity continuity() {
         return stamp.continuity();
+    }
+
+    @Override
+    public boolean mayLackParcels() {
+        return mayLackParcels;
     }
 
     @Override
@@ -289,6 +304,7 @@ public final class OneCopyStorage implements Storage {
     /** Moves all parcels of a spool here, whatever the quota, and then deletes it. It is closed in any case. */
     synchronized void takeIn(OneCopyStorage spool) throws StorageFailure {
         try (spool) {
+            if (spool.mayLackParcels) mayLackParcels = true;
             if (spool.continuity().restored()) recordBreak();
             for (Section section : List.of(Section.NOTES, Section.LABELS, Section.PARCELS)) {
                 spool.forEachPage(
@@ -336,6 +352,44 @@ public final class OneCopyStorage implements Storage {
         }
     }
 
+    /** An earlier release kept no tally, and a salvage may have lost it. */
+    private void checkTally() throws IOException, Malformed {
+        Tally found = Tally.EMPTY;
+        RecordId after = LocalRecords.id(new Name(Section.PARCELS, Position.START));
+        for (List<RecordId> ids; !(ids = store.idsIn(PARCELS, after)).isEmpty(); after = ids.getLast())
+            for (RecordId id : ids) found = found.toggling(id);
+
+        Optional<Item> written = read(Tally.NAME);
+        Tally kept = written.isEmpty() ? null : Tally.of(written.get());
+        boolean isInDoubt = kept != null ? !kept.equals(found) : stamp.continuity().restored() || hasDamagedCopy();
+        mayLackParcels = isInDoubt && store.bytesOf(PARCELS) > 0;
+        if (mayLackParcels) found = found.withLoss();
+        unwrittenTally = found.equals(kept) ? null : found;
+    }
+
+    private boolean hasDamagedCopy() throws IOException {
+        try (Stream<Path> siblings = Files.list(file.toAbsolutePath().resolveSibling(""))) {
+            return siblings.anyMatch(it -> it.getFileName().toString().startsWith(file.getFileName() + DAMAGED));
+        }
+    }
+
+    /** A commit that has failed may have taken effect, so the file's is read anew. */
+    private Tally tally() throws IOException, Malformed {
+        if (unwrittenTally != null) return unwrittenTally;
+        return Tally.of(read(Tally.NAME).orElseThrow(() -> new Database.Damaged("its tally has gone")));
+    }
+
+    private Tally after(Tally before, List<Entry> written, List<RecordId> erased) throws IOException {
+        Tally tally = before;
+        for (RecordId id : erased) if (isOfParcel(id) && store.get(id).isPresent()) tally = tally.toggling(id);
+        for (Entry it : written) if (isOfParcel(it.id()) && store.get(it.id()).isEmpty()) tally = tally.toggling(it.id());
+        return tally;
+    }
+
+    private static boolean isOfParcel(RecordId id) {
+        return id.reveal()[0] == Section.PARCELS.ordinal();
+    }
+
     private static List<Entry> entriesOf(List<Item> items) {
         return items.stream().map(LocalRecords::entry).toList();
     }
@@ -364,7 +418,7 @@ public final class OneCopyStorage implements Storage {
     }
 
     private void requireRoomFor(long bytes, long indexBytes) throws IOException, StorageFailure {
-        if (store.bytesOf(LocalRecords.box(Section.PARCELS)) + bytes > quotaBytes) {
+        if (store.bytesOf(PARCELS) + bytes > quotaBytes) {
             throw new StorageFailure(Kind.OVER_QUOTA, "The mailbox has reached its quota.", "Read its mail.");
         }
         if (index.holdsRoom()) reserve.fill();
@@ -372,7 +426,7 @@ public final class OneCopyStorage implements Storage {
     }
 
     private boolean makeRoomForIndex(long ofNewMail) {
-        long ofParcels = IndexSize.MOST_PER_PARCEL_BYTE * store.bytesOf(LocalRecords.box(Section.PARCELS));
+        long ofParcels = IndexSize.MOST_PER_PARCEL_BYTE * store.bytesOf(PARCELS);
         return index.makeRoomFor(store.roomToErase() + ofNewMail, Math.min(store.roomToErase(), ofParcels) + ofNewMail);
     }
 
@@ -392,8 +446,13 @@ public final class OneCopyStorage implements Storage {
         var next = new Stamp(count, identity, wanted.continuity(), wanted.newestEpoch(), wanted.unconfirmed());
         var all = new ArrayList<>(entries);
         all.add(LocalRecords.entry(next.toItem()));
+        if (onDisk.size() > 1 && found.equals(onDisk.getLast())) unwrittenTally = null;
+        Tally before = tally();
+        Tally tally = after(mayLackParcels ? before.withLoss() : before, entries, erased);
+        if (unwrittenTally != null || !tally.equals(before)) all.add(LocalRecords.entry(tally.toItem()));
         onDisk = List.of(found, next);
         store.commit(all, erased);
+        unwrittenTally = null;
         onDisk = List.of(next);
         stamp = next;
         witness.onCommitted(count);

@@ -96,6 +96,12 @@ public final class SpoolingStorage implements Storage {
     }
 
     @Override
+    public boolean mayLackParcels() {
+        OneCopyStorage known = whole;
+        return known == null || known.mayLackParcels();
+    }
+
+    @Override
     public long quotaBytes() {
         return quotaBytes;
     }

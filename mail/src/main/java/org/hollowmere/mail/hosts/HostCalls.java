@@ -102,6 +102,10 @@ final class HostCalls implements AutoCloseable {
         return host.equals(longReads.donor());
     }
 
+    boolean hasUnheardHost() {
+        return addresses().stream().anyMatch(host -> network.silenceOf(host).isEmpty());
+    }
+
     long unbrokenSince() {
         return unbrokenSince;
     }

@@ -165,22 +165,12 @@ final class HostedLetters {
             for (Found found : slice.found()) {
                 Position at = positionOf(found.entry());
                 if (!isLetter(found.entry().version()) || hasExpired(at, now)) continue;
-                if (!isOfAbandonedMove(at, now)) return OptionalLong.of(at.began());
+                if (!records.isOfAbandonedMove(at, now)) return OptionalLong.of(at.began());
                 after = Optional.of(id(at.withNumber(-1)));
                 break;
             }
         } while (after.isPresent());
         return OptionalLong.of(Long.MAX_VALUE);
-    }
-
-    /** No host has its mark, or will take one. */
-    private boolean isOfAbandonedMove(Position letter, long now) throws StorageFailure {
-        if (!letter.isMoved() || now - 1000 * letter.began() < 2 * Marks.MOVE_ENDS_WITHIN_MILLIS) return false;
-        RecordId mark = records.sealer.id(Marks.endOfMove(letter));
-        return hosts.check(List.of(mark), HostCalls.NO_CREDENTIAL, true)
-                        .where(0, Holding::isAbsent)
-                        .assurance()
-                == Assurance.ALL;
     }
 
     private void ask(List<Position> letters, boolean ofAll, Map<Position, Finding> findings) throws StorageFailure {

@@ -173,6 +173,11 @@ public final class HostedMail implements MailStorage {
     }
 
     @Override
+    public boolean hasUnheardHost() {
+        return hosts.hasUnheardHost();
+    }
+
+    @Override
     public long prepare(long ballot, Sink sink) throws StorageFailure {
         return facts.prepare(ballot, sink);
     }

@@ -17,6 +17,8 @@ import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Index;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.client.Slice;
 import org.hollowmere.store.record.Entry;
@@ -125,6 +127,14 @@ public final class HostedRecords implements Records {
         Receipts receipts = hosts.check(names.stream().map(sealer::id).toList(), HostCalls.NO_CREDENTIAL, true);
         return IntStream.range(0, names.size())
                 .allMatch(i -> receipts.whole(i).standings().size() > 1);
+    }
+
+    /** No host has its move's mark, or will take one. */
+    boolean isOfAbandonedMove(Position letter, long now) throws StorageFailure {
+        if (!letter.isMoved() || !Marks.isTooLateToEnd(letter, now)) return false;
+
+        Receipts receipts = hosts.check(List.of(sealer.id(Marks.endOfMove(letter))), HostCalls.NO_CREDENTIAL, true);
+        return receipts.where(0, Holding::isAbsent).assurance() == Assurance.ALL;
     }
 
     boolean isRevoked() throws StorageFailure {

@@ -28,6 +28,11 @@ public final class Marks {
         return new Name(Section.MARKS, record.withNumber(0));
     }
 
+    /** With a day to spare for clocks. */
+    static boolean isTooLateToEnd(Position move, long now) {
+        return now - 1000 * move.began() >= 2 * MOVE_ENDS_WITHIN_MILLIS;
+    }
+
     /** It is its own inverse. */
     static long countdownTo(long time) {
         return (1L << 62) - time;

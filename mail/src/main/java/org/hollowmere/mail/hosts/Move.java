@@ -40,6 +40,14 @@ public final class Move {
         void freeze() throws StorageFailure;
     }
 
+    /** What tries that have not ended may have left at the hosts. */
+    public enum Leftovers {
+        NONE,
+        /** This file may be a copy of one whose move is still going on. */
+        RECENT,
+        DUE
+    }
+
     /** The version of a try's record in the file. */
     private enum Stage {
         BEGUN,
@@ -70,12 +78,10 @@ public final class Move {
      */
     public Optional<StorageFailure> run(Freezer freezer) throws StorageFailure {
         var uploaded = new HashMap<Position, byte[]>();
-        file.forEachPage(Section.MARKS, items -> {
-            for (Item item : items) {
-                tries.put(item.name().position(), Stage.values()[Math.clamp(item.version(), 0, 3)]);
-                uploaded.put(item.name().position(), item.body());
-            }
-        });
+        for (Item item : triesIn(file)) {
+            tries.put(item.name().position(), stageOf(item));
+            uploaded.put(item.name().position(), item.body());
+        }
         var brought = new ArrayList<byte[]>();
         for (Position earlier : List.copyOf(tries.keySet())) {
             Stage stage = tries.get(earlier);
@@ -107,7 +113,7 @@ public final class Move {
                             .toList());
             brought.forEach(known::addExtent);
             parcels = upload(move, known, facts);
-            eraseLeftovers(known);
+            eraseTwins(known);
             extent = known.extent();
         } catch (StorageFailure e) {
             if (!e.isRefusal()) throw e;
@@ -119,6 +125,37 @@ public final class Move {
         // A host's fast clock can date an old break days ahead, and the frozen file cannot wait so long.
         if (!((isUnbrokenSince(move) || areHeld(move, parcels)) && end(move))) throw StorageFailure.congested();
         return Optional.empty();
+    }
+
+    /** It calls no host. */
+    public static Leftovers leftoversOf(FileMail mail, long now) throws StorageFailure {
+        List<Item> open = triesIn(mail.file()).stream().filter(Move::isCutShort).toList();
+        if (open.isEmpty()) return Leftovers.NONE;
+        return open.stream().anyMatch(it -> Marks.isTooLateToEnd(it.name().position(), now))
+                ? Leftovers.DUE
+                : Leftovers.RECENT;
+    }
+
+    /** For a file that stays in use. It erases an upload only if all three hosts say that its move has not ended, and cannot. */
+    public void eraseLeftovers() throws StorageFailure {
+        for (Item item : triesIn(file)) {
+            Position move = item.name().position();
+            if (isCutShort(item) && hosts.isOfAbandonedMove(move, hosts.hosts.networkTime())) abandon(move);
+        }
+    }
+
+    private static List<Item> triesIn(Storage file) throws StorageFailure {
+        var all = new ArrayList<Item>();
+        file.forEachPage(Section.MARKS, all::addAll);
+        return all;
+    }
+
+    private static Stage stageOf(Item aTry) {
+        return Stage.values()[Math.clamp(aTry.version(), 0, 3)];
+    }
+
+    private static boolean isCutShort(Item aTry) {
+        return stageOf(aTry) == Stage.BEGUN || stageOf(aTry) == Stage.ABANDONED;
     }
 
     /** Whether an earlier try has ended, so that the mailbox has its hosts even if this one is refused. */
@@ -171,7 +208,7 @@ public final class Move {
                 Position at = move.withNumber(parcels.incrementAndGet());
                 Position previous = known.follow(letter.stream(), at);
                 // No parcel has the last number, so readers find the same gap at the hosts.
-                if (mail.continuity().restored() && ledger.lacksPredecessor(letter)) previous = move.withNumber(-1);
+                if (mail.mayLackLetters() && ledger.lacksPredecessor(letter)) previous = move.withNumber(-1);
                 records.add(parcel.at(at).after(previous).toItem());
                 for (Fact fact : derived) records.add(FactFormat.toItem(about(at, fact), next));
                 known.onMoving(parcel);
@@ -196,7 +233,7 @@ public final class Move {
     }
 
     /** An earlier release's move showed each parcel at once, and wrote its fingerprints later. One that was cut short has left twins. */
-    private void eraseLeftovers(MovedMail known) throws StorageFailure {
+    private void eraseTwins(MovedMail known) throws StorageFailure {
         hosts.forEachPage(Section.PARCELS, items -> {
             var twins = new ArrayList<Name>();
             for (Item item : items) {
@@ -221,7 +258,7 @@ public final class Move {
             abandon(move);
         } catch (StorageFailure e) {
             LoggerFactory.getLogger("mail")
-                    .warn("Mail that could not move uses the token's quota until the next move. {}", e.getMessage());
+                    .warn("Mail that could not move uses the token's quota for two days. {}", e.getMessage());
         }
     }
 

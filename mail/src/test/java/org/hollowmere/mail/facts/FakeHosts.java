@@ -1,6 +1,7 @@
 package org.hollowmere.mail.facts;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -53,6 +55,9 @@ final class FakeHosts {
     long now = 20_000 * DAY;
     boolean hasLiar;
     boolean hasHadBreak;
+
+    /** A feed gives such letters before all others, as real hosts' logs and watches may. */
+    Predicate<Position> comesFirst = _ -> false;
 
     /** It runs before each call, and so lets others act between a router's steps. */
     Runnable meanwhile = () -> {};
@@ -127,6 +132,7 @@ final class FakeHosts {
                 public List<StoredLetter> next() {
                     List<StoredLetter> page = stored(call())
                             .filter(it -> !given.contains(it.position()))
+                            .sorted(Comparator.comparing(it -> !comesFirst.test(it.position())))
                             .limit(3)
                             .toList();
                     for (StoredLetter it : page) {

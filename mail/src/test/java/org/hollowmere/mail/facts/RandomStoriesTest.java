@@ -250,6 +250,11 @@ class RandomStoriesTest {
             means.addAll(upTo(last, on.shown));
             meant.addAll(means);
             Acks.Result result = byId ? on.ackById(last) : on.ack(last);
+            if (result == Acks.Result.UNFOUND) {
+                boolean mayBeHidden = hosts.hasLiar || hasExpiredCopy(text(last));
+                check(mayBeHidden && on.view.unheard != NOBODY, "not found", last.name());
+                return;
+            }
             if (result != Acks.Result.DONE) {
                 log(on, "is told " + result);
                 boolean isFair = result == Acks.Result.UNPROVEN

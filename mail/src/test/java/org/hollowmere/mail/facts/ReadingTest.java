@@ -294,6 +294,89 @@ class ReadingTest {
         assertThat(run().read()).containsExactly("two", "three");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 99})
+    void norMailThatIsSentAMomentLater(long seq) throws Exception {
+        first.send("one");
+        run().read();
+
+        assertThat(run().ack(StreamLabels.of(1), seq)).isEqualTo(Acks.Result.DONE);
+        first.send("two");
+        first.send("three");
+
+        assertThat(run().read()).containsExactly("two", "three");
+    }
+
+    @Test
+    void norMailThatWasOnItsWay() throws Exception {
+        StoredLetter late = first.write(true, "late");
+        hosts.now += 60_000;
+        run().ack(StreamLabels.of(1), 0);
+
+        hosts.store(late, NOBODY);
+
+        assertThat(run().read()).containsExactly("late");
+    }
+
+    @Test
+    void anotherRouterCanAcknowledgeAMessageThatHasOnlyJustBeenShown() throws Exception {
+        first.send("one");
+        first.send("two");
+        run().read();
+
+        assertThat(new Run(hosts, 0).ack(StreamLabels.of(1), 0)).isEqualTo(Acks.Result.DONE);
+
+        assertThat(run().read()).containsExactly("two");
+    }
+
+    @Test
+    void theAckOfAMessageThatOnlyASilentHostMayHaveIsConfirmedOnlyOnceItWouldCoverThat() throws Exception {
+        StoredLetter lone = first.write(true, "lone");
+        var run = new Run(hosts, 0);
+        assertThat(run.ack(StreamLabels.of(1), 0)).isEqualTo(Acks.Result.UNFOUND);
+        hosts.now += 100_000;
+        assertThat(run.ack(StreamLabels.of(1), 0)).isEqualTo(Acks.Result.DONE);
+
+        hosts.store(lone, NOBODY);
+
+        assertThat(run().read()).isEmpty();
+    }
+
+    @Test
+    void whatFollowsAResendWaitsForItsOriginalBehindAnAckToo() throws Exception {
+        var byAddress = new Sender(hosts, 3, false);
+        first.send("k");
+        byAddress.send("k");
+        byAddress.send("behind it");
+        Run run = run();
+        assertThat(run.read()).containsExactly("k", "behind it");
+        run.ack(run.shown.getLast());
+        hosts.comesFirst = byAddress.send("last").position()::equals;
+
+        assertThat(run().read()).containsExactly("k", "last");
+    }
+
+    @Test
+    void aConnectionForgetsStreamsThatHaveLongBeenErased() throws Exception {
+        Run run = run();
+        first.send("old");
+        run.read();
+        run.ack(run.shown.getFirst());
+        run.sweeper.raiseFloor(hosts.now, hosts.now, false);
+        hosts.now += 40 * DAY;
+        again.send("unread");
+        run.read();
+
+        run.sweeper.raiseFloor(hosts.now, hosts.now, false);
+
+        assertThat(run.read()).isEmpty();
+        assertThat(run.reading.progress().placeIn(1).seq()).isEqualTo(-1);
+        assertThat(run.reading.progress().placeIn(2).seq()).isZero();
+        first.send("its stream goes on");
+        assertThat(run.read()).containsExactly("its stream goes on");
+        assertThat(run.shown).noneMatch(Showing::followsGap);
+    }
+
     @Test
     void aRepeatDoesNotProlongItsKey() throws Exception {
         new Sender(hosts, 1, false).send("k");

@@ -87,9 +87,14 @@ public final class LocalStore implements Closeable {
         return table.row(id).map(Row::bytes);
     }
 
+    /** The next few, in their order. It reads no record. */
+    public List<RecordId> idsIn(Tag box, RecordId after) throws IOException {
+        return table.idsIn(box, after.reveal(), Range.Key.LAST.id(), Entry.MAX_BATCH);
+    }
+
     /** The page ends with the record that reaches {@code bytes}. */
     public Page scan(Tag box, RecordId after, int bytes) throws IOException {
-        List<RecordId> ids = table.idsIn(box, after.reveal(), Range.Key.LAST.id(), Entry.MAX_BATCH);
+        List<RecordId> ids = idsIn(box, after);
         var records = new ArrayList<byte[]>();
         for (int room = bytes; room > 0 && records.size() < ids.size(); room -= records.getLast().length) {
             records.add(get(ids.get(records.size())).orElseThrow(() -> new Database.Damaged("an index names no row")));
