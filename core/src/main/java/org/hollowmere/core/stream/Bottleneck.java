@@ -8,7 +8,7 @@ public enum Bottleneck {
     LINE,
     /** Relays on its outbound tunnels report queues. */
     RELAYS,
-    /** A peer's gateways report queues, or the peer is short of room. */
+    /** A peer's gateways report queues, or the peer is short of room, or has not yet been reached. */
     PEER,
     /** Its memory for messages is full of some that have no receipt yet. */
     MEMORY;

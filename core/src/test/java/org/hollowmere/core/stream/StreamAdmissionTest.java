@@ -158,6 +158,17 @@ class StreamAdmissionTest {
     }
 
     @Test
+    void aStreamThatWaitsForItsPeersRecordIsNotSaidToWaitForOurLine() {
+        world.lookupMillis = 20_000;
+        Stream stream = connect(bob.address);
+        assertThat(sendsNow(stream)).isTrue();
+        world.run(2_000);
+
+        assertThat(sendsNow(stream)).isFalse();
+        assertThat(alice.streams().bottleneck()).isEqualTo(Bottleneck.PEER);
+    }
+
+    @Test
     void retriesForOnePeerGetNoStreamToAnotherRefused() {
         Stream conversation = connect(carol.address);
         var ordinary = new ArrayList<Stream>();

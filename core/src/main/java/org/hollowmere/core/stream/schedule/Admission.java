@@ -218,7 +218,14 @@ public final class Admission {
             PeerFlow flow = flow();
             if (flow != null && !takesConversation(flow, forPeer, messageBytes)) return Bottleneck.PEER;
             if (beyondATurn == 0 && isReservationFree()) return null;
+            if (hasWaitedToSend()) return scheduler.hasStandingQueue() ? scheduler.ownBottleneck() : Bottleneck.PEER;
             return fitsOwnTunnels(forPeer, beyondATurn) ? null : scheduler.ownBottleneck();
+        }
+
+        /** Its turns may be far apart, whatever the rate of all. Or it waits for its peer's record, or first answer. */
+        private boolean hasWaitedToSend() {
+            long deadline = timers.now() + OutcomeDeadline.HAND_OVER_WITHIN_MILLIS;
+            return part.queued() > 0 && deadline - part.deadline() > AHEAD_MILLIS / 2;
         }
 
         private boolean takesConversation(PeerFlow flow, int forPeer, int messageBytes) {
@@ -254,8 +261,6 @@ public final class Admission {
 
         private boolean fitsOwnTunnels(int forPeer, int beyondATurn) {
             long deadline = timers.now() + OutcomeDeadline.HAND_OVER_WITHIN_MILLIS;
-            // Its turns may be far apart, whatever the rate of all.
-            if (part.queued() > 0 && deadline - part.deadline() > AHEAD_MILLIS / 2) return false;
             double rate = scheduler.bytesPerSecond(Lane.CONVERSATIONS);
             // Peers take turns, so each sends at most as much before this one's is out as this one has to.
             double ahead = Math.min(
