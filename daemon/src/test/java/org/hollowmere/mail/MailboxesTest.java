@@ -121,6 +121,19 @@ class MailboxesTest {
     }
 
     @Test
+    void aRequestToDeleteWaitsForAReaderThatIsLeaving() throws Exception {
+        Mailbox mailbox = openNow();
+        var deleted = new CompletableFuture<Boolean>();
+        daemon.loop().execute(() -> {
+            mailbox.attach(new FakeReader());
+            mailboxes.delete("box", () -> deleted.complete(true), deleted::completeExceptionally);
+            mailbox.detach();
+        });
+
+        assertThat(deleted.get()).isTrue();
+    }
+
+    @Test
     void onlyOneRequestToDeleteAMailboxWaitsForTheDisk() throws Exception {
         openNow();
         var deleted = new CompletableFuture<Boolean>();

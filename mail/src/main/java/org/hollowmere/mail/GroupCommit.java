@@ -108,18 +108,26 @@ final class GroupCommit {
         retry = loop.timers().timer(this::retract);
     }
 
-    void onMessage(
+    /** Returns the open stream whose first message this one repeats, if its sender cannot be called. */
+    @Nullable
+    Stream onMessage(
             Stream stream, @Nullable Object readersLabel, long readerCameAt, long seq, Message message, long deadline) {
         Inflow inflow =
                 byStream.computeIfAbsent(stream, _ -> newInflow(stream, readersLabel, readerCameAt, message.header()));
+        Stream repeated = null;
         if (seq == 0 && readersLabel == null && message.header().length == 0 && message.key().length > 0) {
             inflow.key = ByteBuffer.wrap(MessageKey.digest(stream.peer(), message.key()));
-            byKey.put(inflow.key, stream);
+            repeated = byKey.put(inflow.key, stream);
         }
+        take(inflow, seq, message, deadline);
+        return repeated;
+    }
+
+    private void take(Inflow inflow, long seq, Message message, long deadline) {
         if (!budget.hasRoomFor(message.data().length)) breakOff(inflow, Reason.PEER_FULL);
         if (inflow.broken) return;
         budget.take(message.data().length);
-        var stored = new StoredMessage(inflow.label, seq, stream.peer(), message.data());
+        var stored = new StoredMessage(inflow.label, seq, inflow.stream.peer(), message.data());
         inflow.waiting.add(new Arrival(stored, message.key(), loop.deadline(deadline), inflow.shared));
         inflow.waitingBytes += inflow.waiting.getLast().size();
         if (inflow.isBeingStored) return;
@@ -134,6 +142,11 @@ final class GroupCommit {
 
         byLabel.remove(inflow.label.toString());
         if (inflow.key != null) byKey.remove(inflow.key, stream);
+    }
+
+    boolean wasRepeated(Stream stream) {
+        Inflow inflow = byStream.get(stream);
+        return inflow != null && inflow.key != null && !stream.equals(byKey.getOrDefault(inflow.key, stream));
     }
 
     @Nullable

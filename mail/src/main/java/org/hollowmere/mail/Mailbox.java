@@ -178,10 +178,16 @@ public final class Mailbox implements Destination.Listener {
         return Objects.equals(newest, liveStream(label)) ? null : newest;
     }
 
+    /** Whether such a repeat of that stream is open. */
+    public boolean wasRepeated(Stream stream) {
+        return groupCommit.wasRepeated(stream);
+    }
+
     @Override
     public void onMessage(Stream stream, long seq, Message message, long deadline) {
         Object readersLabel = cursor == null ? null : cursor.reader().labelOf(stream);
-        groupCommit.onMessage(stream, readersLabel, readerCameAt, seq, message, deadline);
+        Stream repeated = groupCommit.onMessage(stream, readersLabel, readerCameAt, seq, message, deadline);
+        if (repeated != null && cursor != null) cursor.reader().onRepeated(repeated);
         if (unavailable != null) groupCommit.refuseWaiting(Reason.MAILBOX_UNAVAILABLE);
         if (!slowWrite.isSet()) slowWrite.after(SLOW_WRITE_MILLIS);
         onReady(); // A peer has reached it, so it is ready even if no floodfill has lately confirmed that.

@@ -42,6 +42,9 @@ public final class Mailboxes {
     private static final long TRIAL_MILLIS = 20_000;
     private static final long WARN_EVERY_MILLIS = 60_000;
 
+    /** A request on one connection can be read before the earlier end of another. */
+    private static final long READER_LEAVES_WITHIN_MILLIS = 1_000;
+
     /** The name is online as a plain destination, or has a reader. */
     public static final class InUse extends Exception {
         private static final long serialVersionUID = 1;
@@ -166,6 +169,12 @@ public final class Mailboxes {
      * left as it is, and the failure is {@link InUse} or {@link NotEmpty}.
      */
     public void delete(String name, Runnable onDeleted, Consumer<Exception> onFailure) {
+        Mailbox mailbox = online.get(name);
+        if (mailbox == null || !mailbox.hasReader()) deleteNow(name, onDeleted, onFailure);
+        else loop.timers().after(READER_LEAVES_WITHIN_MILLIS, () -> deleteNow(name, onDeleted, onFailure));
+    }
+
+    private void deleteNow(String name, Runnable onDeleted, Consumer<Exception> onFailure) {
         Mailbox mailbox = online.get(name);
         if (mailbox == null || busy.containsKey(name)) {
             onFailure.accept(new Problem("No mailbox of that name is online.", "`hollowmere status` lists them."));

@@ -39,4 +39,7 @@ public interface Reader {
     void onRoom(Stream stream);
 
     void onClosed(Stream stream, Reason reason);
+
+    /** Its sender, who cannot be called, has begun another stream with the same keyed message. */
+    default void onRepeated(Stream earlier) {}
 }

@@ -25,6 +25,10 @@ interface DestinationBinding {
         return null;
     }
 
+    default boolean wasRepeated(Stream stream) {
+        return false;
+    }
+
     /** Whether a send on that label of the router's opens such a stream, when the peer's own has ended. */
     default boolean outlivesItsStream(String label) {
         return false;

@@ -95,6 +95,7 @@ final class LabelledStreams implements Outbox.Listener {
             bytesAtOverrun = labelled.stream().bytesAcknowledged();
         }
         labelled.send(next, reply);
+        if (binding.wasRepeated(labelled.stream())) onRepeated(labelled.stream());
     }
 
     void close(Object label, DestinationBinding binding, ApiReply reply) throws Rejection {
@@ -160,6 +161,20 @@ final class LabelledStreams implements Outbox.Listener {
         retire(it.label());
         it.refuseMore(WORTH_TELLING.contains(reason) ? reason : Reason.STREAM_CLOSED);
         outputQueue.event("closed", "stream", it.label(), "reason", reason.code());
+    }
+
+    /** Whoever did not open a stream cannot learn that its peer has restarted. So an answer that is stuck there fails early, and can take the repeat's. */
+    void onRepeated(Stream earlier) {
+        LabelledStream it = of(earlier);
+        if (it == null || it.unsettled().findAny().isEmpty()) return;
+
+        long before = earlier.bytesAcknowledged();
+        List<Long> waiting = it.unsettled().boxed().toList();
+        loop.after(LONGEST_BLOCKAGE_MILLIS, () -> {
+            boolean isStuck =
+                    earlier.bytesAcknowledged() == before && it.unsettled().anyMatch(waiting::contains);
+            if (isStuck && of(earlier) != null) earlier.abort(Reason.TIMEOUT);
+        });
     }
 
     /** Keeps a new stream from taking this label. */

@@ -123,6 +123,11 @@ final class MailboxBinding implements DestinationBinding, Reader {
     }
 
     @Override
+    public boolean wasRepeated(Stream stream) {
+        return mailbox.wasRepeated(stream);
+    }
+
+    @Override
     public boolean outlivesItsStream(String label) {
         ReturnPath path = returnPaths.get(label);
         return path != null && path.outlivesStream;
@@ -264,6 +269,11 @@ final class MailboxBinding implements DestinationBinding, Reader {
     @Override
     public void onPublished(long version) {
         pendingOpen.onPublished(version);
+    }
+
+    @Override
+    public void onRepeated(Stream earlier) {
+        labelledStreams.onRepeated(earlier);
     }
 
     @Override
