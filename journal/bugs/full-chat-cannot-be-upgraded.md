@@ -11,3 +11,6 @@
 
 **Cure.** It goes in steps that the free room allows, and each stores how far it has come. A delivery's tag is masked with a keyed hash of its number, which adds four bytes.
 Setting the tags of finished deliveries to 0 was the first idea, but would not have helped a file with many that wait.
+
+**What remains.** A model that tried this cure on real processes found that the journal's reserve took the last 384 KiB before the upgrade, which needed 12 (`full-chat-still-cannot-be-upgraded`). The reserve is now taken afterwards.
+With next to no room at all the file still does not open until some is made. Nothing is lost.

@@ -137,9 +137,10 @@ final class ChatFile implements Closeable {
             Columns columns = unlock(file, version, passphrases);
             var chat = new ChatFile(folder, Database.open(file, VERSION, changesSince(0)), columns, lock, clock);
             opened = chat;
-            chat.room.keepJournal();
             new Eraser(chat).eraseLooseParts();
             new SharedValues(chat.database, columns, chat.book, chat.room).disguiseIfDue();
+            // Only now, since it may take all the room that is left.
+            chat.room.keepJournal();
             chat.mentions.eraseUnknownIfDue();
             chat.tombstones.expire();
             chat.history.giveAgain();

@@ -1,6 +1,7 @@
 package org.hollowmere.cleaner;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -119,6 +120,24 @@ class RemainingNamesTest {
         var text = new ByteArrayInputStream("Printed for Johanna Li".getBytes(ISO_8859_1));
 
         assertThat(NameSearch.find(List.of(author), "txt", text)).containsExactly(author);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Петров Иван Сергеевич | Иван Петров",
+                "Johanna Bloggs/Finance/Acme | Ms Bloggs",
+                "José García López | Jose Garcia",
+                "Dr. Wei Wu | Wei Wu",
+                "DUPONT Marie | Mme Dupont",
+                "Ali Yılmaz | ALI YILMAZ",
+                "علی کریمی | علي كريمي",
+                "Jo Bloggs | to\\nBloggs"
+            })
+    void andAsOthersWouldWriteIt(String author, String text) throws IOException {
+        assertThat(NameSearch.find(List.of(author), "txt", new ByteArrayInputStream(text.getBytes(UTF_8))))
+                .isNotEmpty();
     }
 
     @Test

@@ -44,9 +44,11 @@ public final class NameSearch {
             "((unknown|microsoft|office|windows|corporation|default|user|author"
                     + "|owner|admin|administrator|guest|anonymous|root|localhost|public|shared|home|none|pc|hp|dell|lenovo) ?)+");
 
-    /** What a directory adds to it: a department, an address or an initial. */
-    private static final Pattern BESIDE_A_NAME =
-            Pattern.compile("[(\\[<][^)\\]>]*[)\\]>]| [-–/|] .*|(?<=\\S )\\p{Lu}\\.?(?= |$)");
+    /** What a directory adds to it: a title, a department, an address or an initial. */
+    private static final Pattern BESIDE_A_NAME = Pattern.compile("[(\\[<][^)\\]>]*[)\\]>]| [-–|] .*|(?<=\\p{L} ?)/.*"
+            + "|(?<=\\S )\\p{Lu}\\.?(?= |$)|\\b(?i:dr|prof|mrs?|ms|jr|sr)\\b\\.?");
+
+    private static final Pattern MARKS = Pattern.compile("\\p{M}+");
 
     /** No path, address or number. */
     private static final Pattern PERSON = Pattern.compile("[\\p{L}\\p{M} .,'’-]+");
@@ -102,12 +104,12 @@ public final class NameSearch {
             String bare = BESIDE_A_NAME.matcher(name).replaceAll(" ");
             if (!PERSON.matcher(bare).matches() || words(bare).size() < 2 || !isSomebody(bare)) continue;
             if (!bare.equals(name)) lookFor(name, words(bare));
-            lookForSurnameOf(bare);
+            lookForWordsOf(bare);
         }
         this.homeFolders = homeFolders;
         List<String> foreign = removed.stream()
                 .filter(name -> !US_ASCII.newEncoder().canEncode(name))
-                .map(name -> Normalizer.normalize(name, Normalizer.Form.NFC))
+                .map(name -> inArabicLetters(Normalizer.normalize(name, Normalizer.Form.NFC)))
                 .toList();
         codePages = Stream.of(CODE_PAGES.split(" ", -1))
                 .filter(page -> CODE_PAGES.startsWith(page)
@@ -160,7 +162,18 @@ public final class NameSearch {
     }
 
     private static String folded(String text) {
-        return Normalizer.normalize(text, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+        return unmarked(text).toLowerCase(Locale.ROOT);
+    }
+
+    /** Names are often typed without their accents, and with the nearest letters that a keyboard or a code page has. */
+    private static String unmarked(String text) {
+        String apart = Normalizer.normalize(text, Normalizer.Form.NFKD);
+        return inArabicLetters(Normalizer.normalize(MARKS.matcher(apart).replaceAll(""), Normalizer.Form.NFC))
+                .replace('ı', 'i');
+    }
+
+    private static String inArabicLetters(String text) {
+        return text.replace('ی', 'ي').replace('ک', 'ك');
     }
 
     /** "Jo Bloggs" is also found as "Bloggs, Jo" and "jo.bloggs". */
@@ -181,12 +194,12 @@ public final class NameSearch {
                 Pattern.compile(distinctive ? orders : "(?<!" + CASED + ")(" + orders + ")(?!" + CASED + ")")));
     }
 
-    /** That of "Jo Bloggs" and of "Bloggs, Jo". */
-    private void lookForSurnameOf(String name) {
-        List<String> words = words(name);
-        String key = name.contains(",") ? words.getFirst() : words.getLast();
-        if (key.length() < LEAST_SURNAME_LENGTH || !isSomebody(key)) return;
-        surnames.add(new Surname(key, Pattern.compile("(?<!\\p{L})(?=\\p{Lu})(?iu:" + key + ")(?!\\p{L})")));
+    /** Which word is the surname differs from one country to the next, so each counts. */
+    private void lookForWordsOf(String name) {
+        for (String word : words(name)) {
+            if (word.length() >= LEAST_SURNAME_LENGTH && isSomebody(word))
+                surnames.add(new Surname(word, Pattern.compile("(?<!\\p{L})(?=\\p{Lu})(?iu:" + word + ")(?!\\p{L})")));
+        }
     }
 
     private List<String> results(String ending, InputStream content) throws IOException {
@@ -240,7 +253,7 @@ public final class NameSearch {
             int length = kept + content.readNBytes(piece, kept, PIECE - kept);
             String text = new String(piece, 0, length, UTF_8);
             searchText(text);
-            if (text.contains("\\u") || text.contains("&#")) searchText(unescaped(text));
+            if (text.contains("\\") || text.contains("&#")) searchText(unescaped(text));
             if (text.contains("\ufffd")) {
                 for (Charset page : codePages) searchText(new String(piece, 0, length, page));
             }
@@ -253,7 +266,7 @@ public final class NameSearch {
     }
 
     private static String unescaped(String text) {
-        return ESCAPE.matcher(text)
+        return ESCAPE.matcher(text.replaceAll("\\\\[nrt]", " "))
                 .replaceAll(it -> Matcher.quoteReplacement(Character.toString(
                         it.group(1) == null ? Integer.parseInt(it.group(2)) : Integer.parseInt(it.group(1), 16))));
     }
@@ -266,7 +279,7 @@ public final class NameSearch {
         for (Surname surname : surnames) {
             if (!folded.contains(surname.key)
                     || found.stream().anyMatch(it -> words(it).contains(surname.key))) continue;
-            Matcher match = surname.spellings.matcher(Normalizer.normalize(text, Normalizer.Form.NFKC));
+            Matcher match = surname.spellings.matcher(unmarked(text));
             if (match.find()) add(match.group());
         }
         if (homeFolders && (folded.contains("home") || folded.contains("users") || folded.contains("settings"))) {
