@@ -66,7 +66,8 @@ public final class PeerFlows {
 
     /** The peer's lease set admits only some new streams, which bears out a gateway that has called it behind. */
     public void onLimitStated(PeerKey peer) {
-        if (find(peer) instanceof PeerFlow flow && flow.grants.isCrowded()) flow.grants.onConfirmed();
+        PeerFlow flow = find(peer);
+        if (flow != null && flow.grants.isCrowded()) flow.grants.onConfirmed();
     }
 
     public boolean isAnyHeld() {

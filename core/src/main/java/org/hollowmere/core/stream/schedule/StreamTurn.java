@@ -45,7 +45,8 @@ public final class StreamTurn {
 
     /** If false, the stream is woken when that changes. A peer that has said that it is behind sets a share for new streams instead. */
     public boolean admits(PeerFlows flows, PeerKey peer, boolean isNew) {
-        if (grants == null && flows.find(peer) instanceof PeerFlow flow && flow.grants.isBehind()) grants = flow.grants;
+        PeerFlow flow = grants == null ? flows.find(peer) : null;
+        if (flow != null && flow.grants.isBehind()) grants = flow.grants;
         if (grants == null) return true;
         if (!grants.isBehind() || (isNew && timers.now() < grants.confirmedUntil())) {
             stopWaiting();
@@ -111,8 +112,8 @@ public final class StreamTurn {
     }
 
     void onTurn(boolean granted) {
-        assert state == State.IDLE && grants != null;
-        engage(grants, State.IN_TURN);
+        assert state == State.IDLE;
+        engage(requireNonNull(grants), State.IN_TURN);
         bytesLeft = granted ? TURN_BYTES : 1;
         waitingSince = Timers.NEVER;
         wake.run();
