@@ -7,6 +7,7 @@ from asyncio import sleep
 from typing import Any
 
 from common.disks import fill, free, mount
+from common.network import firewall
 from common.processes import sh
 from common.tasks import until
 from newsroom.commands import confirmed, joining, on_two_disks, whole
@@ -98,6 +99,29 @@ async def three_hosts_one_down_others_restart(room: Room) -> None:
         "the warnings end when the third is back",
         inbox,
     )
+
+
+@story("hosts")
+async def three_hosts_one_down_routers_restart(room: Room) -> None:
+    """Their machines stay up."""
+    one, two, three = await room.open(3)
+    one.reboots = two.reboots = False
+    old = one.snapshot()
+    three.kill()
+    for some in [one], [one, two]:
+        for host in some:
+            host.restart()
+        await sleep(40)
+        tip, inbox = await room.send("s", options=["--no-send-unchecked"]), await room.inbox("Ada")
+        room.claim("T19", confirmed(tip) and whole(inbox, tip), "a tip is confirmed, and a desk reads it", tip, inbox)
+        room.claim("T16", not inbox.says(MAY_HAVE_LOST), "nobody is warned of a loss", inbox)
+    one.come_back(old)
+    await sleep(40)
+    refused = await room.send("t", options=["--no-send-unchecked"])
+    room.claim("T13", refused.code, "but a disk that has gone back is not believed", refused)
+    three.start()
+    await room.settled()
+    room.claim("T1", whole(inbox := await room.inbox("Ada"), tip), "the tip outlasts that", inbox)
 
 
 async def lose_one_of_two_disks(room: Room, seat: int) -> None:
@@ -426,6 +450,35 @@ async def abandoned_hosts_confirm_a_tip_before_they_are_told(room: Room) -> None
         host.kill()
     inbox = await room.inbox("Ada")
     room.claim("T1", whole(inbox, tip), "they forward it to the new hosts", tip, inbox)
+
+
+@story("hosts")
+async def a_group_splits_and_its_older_twins_are_switched_off(room: Room) -> None:
+    """The two halves take turns on the network until they meet."""
+    *old, third = await room.open(3)
+    disks = [host.snapshot() for host in old]
+    with firewall(*(f"ip {end} {host.ip}" for host in old for end in ("saddr", "daddr"))):
+        new = [room.host(host.seat) for host in old]
+        for host, disk in zip(new, disks):
+            host.kill()
+            shutil.rmtree(host.dir / "newsroom", ignore_errors=True)
+            shutil.copytree(disk / "newsroom", host.dir / "newsroom")
+            host.start()
+        await room.settled(*new)
+        for host in *new, third:
+            host.pause()
+        await sleep(65)  # Until their last calls have expired.
+    await sleep(45)
+    tip = await room.sent("s", file_of(700_000))
+    for host in *new, third:
+        host.resume()
+    await sleep(20)
+    said = await asyncio.gather(*(host.handed_over() for host in old))
+    for host in old:
+        host.kill()
+    await room.settled(*new, third)
+    inbox = await room.inbox("Ada")
+    room.claim("T1", all(said) and whole(inbox, tip), "the group has what the older twins confirmed", tip, inbox)
 
 
 @story("hosts")

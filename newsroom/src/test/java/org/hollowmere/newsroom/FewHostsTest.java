@@ -20,7 +20,21 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("slow")
 class FewHostsTest {
     @Test
-    @ExpectedToFail(value = "journal/bugs/store-gave-up-two-claims.md", withExceptions = AssertionError.class)
+    void aTipIsConfirmedWhileOneHostIsDownAndAnothersRouterHasRestarted(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            newsroom.awaitCaughtUp();
+            newsroom.stop(3);
+            newsroom.stopRouter(2);
+            newsroom.start(2);
+            newsroom.awaitState(2, Standing.State.SERVING);
+
+            newsroom.confirm(newsroom.newSource(), "tip");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/reboot-beside-a-dead-host.md", withExceptions = AssertionError.class)
     void aTipIsConfirmedWhileOneHostIsDownAndAnotherHasRestarted(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             newsroom.hire("Ada");
@@ -82,6 +96,31 @@ class FewHostsTest {
             for (int host = 1; host <= 2; host++) newsroom.awaitState(host, Standing.State.CATCHING_UP);
 
             assertThat(sendWithConsent(newsroom).readers()).containsExactly("Ada");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/lost-disks-forget-a-removal.md", withExceptions = AssertionError.class)
+    void norIfEveryDiskThatHadTheRemovalIsLost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
+            newsroom.stop(2);
+            Disks.copy(newsroom.disk(2), root.resolve("old"));
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+            newsroom.admin.removeJournalist("Ben");
+            newsroom.publish();
+            newsroom.stop(2);
+            newsroom.loseDisk(1);
+            Disks.wipe(newsroom.disk(2));
+            Disks.copy(root.resolve("old"), newsroom.disk(2));
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+
+            SourceSession visit = newsroom.visitWithoutReading(newsroom.newSource());
+            assertThat(visit.send("tip", List.of(), Upload.ProgressListener.NONE)
+                            .readers())
+                    .containsExactly("Ada");
         }
     }
 

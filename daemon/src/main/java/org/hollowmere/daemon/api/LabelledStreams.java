@@ -71,11 +71,16 @@ final class LabelledStreams implements Outbox.Listener {
             Recipient peer = peerOfNew(name, to, binding);
             if (peer == null) throw whyUnknown(name);
             try {
-                Stream stream = peer.connect(binding);
-                labelled = add(label, stream);
-                next = message.withHeader(binding.outbox()
-                        .headingOf(stream, label, binding.ticketOf(answers != null ? answers : name))
-                        .toBytes());
+                Stream repeat = answers == null ? null : binding.repeatOf(answers);
+                if (repeat != null && of(repeat) == null) {
+                    labelled = add(label, repeat);
+                } else {
+                    Stream stream = peer.connect(binding);
+                    labelled = add(label, stream);
+                    next = message.withHeader(binding.outbox()
+                            .headingOf(stream, label, binding.ticketOf(answers != null ? answers : name))
+                            .toBytes());
+                }
             } catch (Refused e) {
                 // Otherwise a send pipelined behind this one might open the stream, and arrive as its first message.
                 retire(label);
@@ -90,6 +95,7 @@ final class LabelledStreams implements Outbox.Listener {
             bytesAtOverrun = labelled.stream().bytesAcknowledged();
         }
         labelled.send(next, reply);
+        if (binding.wasRepeated(labelled.stream())) onRepeated(labelled.stream());
     }
 
     void close(Object label, DestinationBinding binding, ApiReply reply) throws Rejection {
@@ -155,6 +161,20 @@ final class LabelledStreams implements Outbox.Listener {
         retire(it.label());
         it.refuseMore(WORTH_TELLING.contains(reason) ? reason : Reason.STREAM_CLOSED);
         outputQueue.event("closed", "stream", it.label(), "reason", reason.code());
+    }
+
+    /** Whoever did not open a stream cannot learn that its peer has restarted. So an answer that is stuck there fails early, and can take the repeat's. */
+    void onRepeated(Stream earlier) {
+        LabelledStream it = of(earlier);
+        if (it == null || it.unsettled().findAny().isEmpty()) return;
+
+        long before = earlier.bytesAcknowledged();
+        List<Long> waiting = it.unsettled().boxed().toList();
+        loop.after(LONGEST_BLOCKAGE_MILLIS, () -> {
+            boolean isStuck =
+                    earlier.bytesAcknowledged() == before && it.unsettled().anyMatch(waiting::contains);
+            if (isStuck && of(earlier) != null) earlier.abort(Reason.TIMEOUT);
+        });
     }
 
     /** Keeps a new stream from taking this label. */

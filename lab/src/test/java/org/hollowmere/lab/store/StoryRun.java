@@ -71,6 +71,7 @@ final class StoryRun {
     private final List<HostMachine> hosts = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
     private final Seed root;
+    private boolean hasBootMemory;
     private int records;
     private long floor = -1;
 
@@ -111,6 +112,7 @@ final class StoryRun {
 
     private void direct(List<Step> steps) {
         try {
+            hasBootMemory = steps.contains(new Step.HaveBootMemory());
             setUp();
             for (Step step : steps) {
                 if (!(step instanceof Step.Wait)) log.note("step", step);
@@ -187,7 +189,9 @@ final class StoryRun {
                 else host(machine).machine.setWallClockError(Duration.ofHours(hours));
             }
             case Step.Wait(int millis) -> await(Duration.ofMillis(millis), () -> false);
+            case Step.HaveBootMemory() -> {}
             case Step.Heal() -> heal();
+            case Step.RetireTwins() -> retireTwins();
         }
     }
 
@@ -204,7 +208,7 @@ final class StoryRun {
         SimDisk of = host.machine.disk();
         switch (disk) {
             case INTACT -> {}
-            case POWER_CUT -> of.losePower();
+            case POWER_CUT -> host.losePower();
             case OLD -> of.restore(host.snapshot);
             case EMPTY -> of.restore(SimDisk.Image.EMPTY);
             case FLIPPED_BIT -> flipABit(Shelf.fileIn(of.folder()));
@@ -261,6 +265,28 @@ final class StoryRun {
             host.machine.disk().setFreeSpace(SimDisk.PLENTY);
         }
         holders().forEach(host -> host.start(network, false));
+    }
+
+    private void retireTwins() throws IOException {
+        heal();
+        for (long since = scheduler.now(); !Futures.hasPassed(RECOVERY, since); await(AUDIT_PERIOD, () -> false)) {
+            for (HostMachine host : hosts) {
+                host.setDuplicated(hasRunningTwin(host));
+                if (!host.isHonest() || !host.mayBeRetiredAsTwin()) continue;
+
+                log.note(host.machine.name(), "is switched off");
+                judge.onRetired(host);
+                host.machine.kill();
+            }
+        }
+        hosts.forEach(host -> host.setDuplicated(false));
+    }
+
+    private boolean hasRunningTwin(HostMachine host) {
+        return hosts.stream()
+                .anyMatch(other -> other != host
+                        && other.machine.isRunning()
+                        && other.key.address().equals(host.key.address()));
     }
 
     private void recover() throws IOException {
@@ -340,6 +366,7 @@ final class StoryRun {
             warnings.removeAll(List.of(HostStatus.Warning.DAMAGE, HostStatus.Warning.VACANT_SEAT));
             if (noLiar)
                 log.check(Judge.Rule.CONVERGES, warnings.isEmpty(), host.machine.name(), "still warns: " + warnings);
+            if (noLiar) judge.checkHandedOver(host);
             checkErased(host, held);
         }
         if (noLiar) log.check(Judge.Rule.CONVERGES, contents.size() == 1, "the hosts", "differ: " + contents);
@@ -395,6 +422,7 @@ final class StoryRun {
 
     private HostMachine add(SeatKey key, List<LyingHost.Lie> lies) {
         hosts.add(new HostMachine(newMachine("host " + hosts.size()), key, lies));
+        hosts.getLast().hasBootMemory = hasBootMemory;
         return hosts.getLast();
     }
 

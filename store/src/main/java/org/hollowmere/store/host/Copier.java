@@ -29,7 +29,9 @@ import org.hollowmere.store.disk.Trust;
 import org.hollowmere.store.disk.Upkeep;
 import org.hollowmere.store.disk.Writer;
 import org.hollowmere.store.group.Run;
+import org.hollowmere.store.group.Seating;
 import org.hollowmere.store.group.View;
+import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Signal;
@@ -81,6 +83,7 @@ final class Copier implements AutoCloseable {
     private final Peer peer;
     private final Reads reads;
     private final ChunkCopier chunks;
+    private final Handover handover;
     private final Signal due = Signal.raised();
     private final Signal awaited = new Signal();
     private final AtomicBoolean hasNews = new AtomicBoolean(true);
@@ -122,6 +125,7 @@ final class Copier implements AutoCloseable {
         peer = new Peer(host, address, excess);
         reads = new Reads(host.shelf);
         chunks = new ChunkCopier(host, new Peer(host, address, excess));
+        handover = new Handover(host, new Peer(host, address, excess));
         Platform.current().start(this::repeat);
     }
 
@@ -148,6 +152,10 @@ final class Copier implements AutoCloseable {
         return peer;
     }
 
+    Handover handover() {
+        return handover;
+    }
+
     boolean hasAllChunks() {
         return chunks.hasAll();
     }
@@ -161,6 +169,7 @@ final class Copier implements AutoCloseable {
         closed = true;
         peer.close();
         chunks.close();
+        handover.close();
         wake();
     }
 
@@ -295,6 +304,14 @@ final class Copier implements AutoCloseable {
                 if (each.get(i)) gone.add(new RecordId(keys.get(i).id()));
             }
         }
+        if (gone.isEmpty()) return gone;
+
+        // A host that has no third to outvote it may be lying, and one that has yet to serve may have an old disk.
+        Today today = host.network.today();
+        boolean isBelieved = standing.state() == Standing.State.SERVING
+                && host.seat.view().runs().size() == Seating.SEATS;
+        int lossDay = isBelieved ? Days.of(Math.max(0, standing.unbrokenSince())) : today.latest();
+        gone.removeAll(host.shelf.read(holdings -> host.policy.neverDeletedAmong(gone, lossDay, holdings, today)));
         return gone;
     }
 
@@ -455,10 +472,7 @@ final class Copier implements AutoCloseable {
         List<Writer.Offer> offers =
                 Futures.mapOnAllCores(records, CHECKED_PER_THREAD, bytes -> verify(bytes, doubted, today)).stream()
                         .flatMap(Optional::stream)
-                        .map(entry -> new Writer.Offer(
-                                entry,
-                                peer.admission(
-                                        entry.isTombstone() || entry.floor().isPresent() ? 0 : entry.size())))
+                        .map(entry -> new Writer.Offer(entry, peer.admission(entry)))
                         .toList();
         // A trace may be copied before its record. If this run ends in between, the next must not take the record for
         // gone.

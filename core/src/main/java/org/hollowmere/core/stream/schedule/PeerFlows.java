@@ -64,6 +64,12 @@ public final class PeerFlows {
         return flow;
     }
 
+    /** The peer's lease set admits only some new streams, which bears out a gateway that has called it behind. */
+    public void onLimitStated(PeerKey peer) {
+        PeerFlow flow = find(peer);
+        if (flow != null && flow.grants.isCrowded()) flow.grants.onConfirmed();
+    }
+
     public boolean isAnyHeld() {
         return !held.isEmpty();
     }
