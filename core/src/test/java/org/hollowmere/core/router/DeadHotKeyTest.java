@@ -60,7 +60,7 @@ class DeadHotKeyTest {
         network.cutOff.add(host.endpoint);
         network.run(26_000);
         assertThat(requestsPerLookup(known)).as("for news").isLessThan(2.8);
-        assertThat(allAsk(NO_VERSION).failures.size()).isEqualTo(readers.size());
+        assertThat(allAsk(NO_VERSION).failures).hasSize(readers.size()).containsOnly(Reason.NO_RECORD);
         assertThat(requestsPerLookup(NO_VERSION)).as("after a verdict").isLessThan(2.8);
 
         App returned = network.relays.getLast().host(celebrity.keys);
@@ -77,7 +77,7 @@ class DeadHotKeyTest {
         for (int second = 0; second < 10; second++) allAsk(known);
 
         long before = requests();
-        assertThat(allAsk(NO_VERSION).failures.size()).isEqualTo(readers.size());
+        assertThat(allAsk(NO_VERSION).failures).hasSize(readers.size()).containsOnly(Reason.NO_RECORD);
         assertThat((double) (requests() - before) / readers.size())
                 .as("three fronts, and not six homes")
                 .isLessThan(4.5);
@@ -147,7 +147,7 @@ class DeadHotKeyTest {
         for (int round = 0; round < rounds; round++) allAsk(newerThan);
         long before = requests();
         for (int round = 0; round < rounds; round++) {
-            assertThat(allAsk(newerThan).failures.size()).isEqualTo(readers.size());
+            assertThat(allAsk(newerThan).failures).hasSize(readers.size()).containsOnly(Reason.NO_RECORD);
         }
         return (double) (requests() - before) / (rounds * readers.size());
     }

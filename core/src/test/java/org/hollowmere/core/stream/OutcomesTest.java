@@ -69,6 +69,24 @@ class OutcomesTest {
     }
 
     @Test
+    void orAsSoonIfSuchMessagesHoldTheMemoryThatOthersNeed() {
+        for (int i = 0; i < 12; i++) {
+            Stream nowhere = alice.app().connect(Seed.generate(world.random).address(world.crypto));
+            alice.app().sendWhenThereIsRoom(nowhere, 1_000_000);
+        }
+        world.run(500);
+        alice.app().sendWhenThereIsRoom(alice.app().connect(bob.address), 1_000_000);
+        world.run(15_000);
+
+        assertThat(world.ledger.letters).anyMatch(letter -> letter.delivered);
+        world.run(2 * OutcomeDeadline.FAIL_AFTER_MILLIS);
+        assertThat(world.ledger.letters)
+                .filteredOn(letter -> !letter.delivered)
+                .hasSize(12)
+                .allSatisfy(letter -> assertFailed(letter, Outcome.NOT_DELIVERED, Reason.NOT_FOUND));
+    }
+
+    @Test
     void orAfterTwoLookupsForACallerThatGivesUpEarly() {
         Stream nowhere = alice.app().connect(Seed.generate(world.random).address(world.crypto));
         nowhere.awaitRecordOnlyFor(RestartTimers.BRIEF_PATIENCE);

@@ -1,0 +1,13 @@
+# Long messages to offline addresses held up those to online ones
+
+    Status: fixed
+    Test: OutcomesTest.orAsSoonIfSuchMessagesHoldTheMemoryThatOthersNeed
+    Found by: a model that tried to break lookups without verdicts, before their release
+
+On real processes, applications wrote long messages to lists of which every second address was offline. Those to online addresses took up to 22 s, where they had taken 4 to 10. Up to 32 of 40 offline ones failed as `peer_full`.
+
+**The cause.** [A message now waits for a record](../decisions/silence-proves-nothing.md) for its whole time, and holds its memory meanwhile. Others waited until the slowest streams were evicted, which blames the peer.
+
+**The cure.** While that memory is short, a stream without a record asks all replicas, and ends as `not_found` once they have been sure twice. One that is evicted all the same says why it has no record.
+
+**What it costs.** A message then does not wait for an owner that has been gone for over a minute. Messages to addresses that went less than a minute ago still hold their memory, as they always did.
