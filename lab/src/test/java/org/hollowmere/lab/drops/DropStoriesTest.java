@@ -102,6 +102,24 @@ class DropStoriesTest {
         });
     }
 
+    /** On a fast network, one connection has its receipts and the next writes within a second. Here both stay open. */
+    @Test
+    void aSendersLettersOfOneSecondAreReadInOrderThoughTheyCameFromTwoConnections() throws Exception {
+        tell(world -> {
+            var owner = new Owner(world, world.token(QUOTA));
+            DropAddress drop = owner.goAway();
+            var sender = new Sender(world);
+            sender.sendAndWait("old", drop);
+            sender.connectAgain();
+            sender.sendAndWait("new", drop);
+            world.sleep(2.1 - world.now() % 1000 / 1000.0);
+            for (int i = 0; i < 3; i++, world.sleep(0.1)) sender.send("old", drop);
+            sender.sendAndWait("new", drop);
+
+            assertThat(owner.onAnotherMachine().readAll()).isEqualTo(textsOf(sender));
+        });
+    }
+
     @Test
     void acksAndKeysOutliveTheOwnersMachine() throws Exception {
         tell(world -> {

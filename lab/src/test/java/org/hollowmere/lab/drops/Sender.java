@@ -27,6 +27,7 @@ import org.hollowmere.lab.machine.SimProcess;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.send.Callers;
 import org.hollowmere.mail.send.DropStream;
+import org.hollowmere.mail.send.LetterTimes;
 import org.hollowmere.mail.send.Outbox;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Reactor;
@@ -99,9 +100,11 @@ final class Sender implements Reactor, Outbox.Listener {
     private final Timers timers;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Signal due = new Signal();
-    private final Outbox outbox;
+    private final Outbox.Host host;
+    private final Outbox.Sender as;
     private final Map<String, DropStream> streams = new HashMap<>();
     private final Map<Stream, Flow> flows = new HashMap<>();
+    private Outbox outbox;
 
     Sender(World world) {
         this(world, Seed.generate(world.random));
@@ -125,7 +128,9 @@ final class Sender implements Reactor, Outbox.Listener {
             callers++;
             return new Callers.Caller(world.join(process), () -> callers--);
         };
-        outbox = new Outbox(new Outbox.Host(this, this::execute, new Clock(), Sleep.NEVER, opener, memory), as, this);
+        this.as = as;
+        host = new Outbox.Host(this, this::execute, new Clock(), Sleep.NEVER, opener, memory, new LetterTimes());
+        outbox = new Outbox(host, as, this);
         World.spawn(process, () -> {
             while (true) {
                 timers.advance(world.now() - suspendedMillis);
@@ -133,6 +138,11 @@ final class Sender implements Reactor, Outbox.Listener {
                 Futures.await(due, Duration.ofMillis(Math.min(timers.run() - timers.now(), 3_600_000)));
             }
         });
+    }
+
+    /** New streams are those of another connection to the same router. The old ones go on. */
+    void connectAgain() {
+        outbox = new Outbox(host, as, this);
     }
 
     Sent send(String label, DropAddress to) throws Refused {

@@ -159,8 +159,15 @@ final class Correspondence {
         Optional<Pass> pass = own.flatMap(it -> it.passFor(to)).filter(it -> it.expires() > Days.of(now));
         var stamped = new ArrayList<Entry>();
         for (Letter letter : letters) {
-            lastTime = Envelope.timeAfter(
-                    Math.max(lastTime, letter.previous().map(Envelope::timeOf).orElse(0L)), now);
+            lastTime = outbox.host
+                    .times()
+                    .next(
+                            outbox.sender.keys(),
+                            to,
+                            Math.max(
+                                    lastTime,
+                                    letter.previous().map(Envelope::timeOf).orElse(0L)),
+                            now);
             Envelope sealed = letter.with(replyTo).seal(outbox.sender.keys(), to, card, lastTime);
             stamped.add(courier.stamp(sealed, pass, limit.minus(Futures.since(began))));
         }

@@ -47,9 +47,22 @@ public final class Outbox implements Sleep.Listener {
      * @param thread the router's
      */
     public record Host(
-            Reactor loop, Executor thread, NetworkTime clock, Sleep sleep, Callers.Opener callers, Budget memory) {
+            Reactor loop,
+            Executor thread,
+            NetworkTime clock,
+            Sleep sleep,
+            Callers.Opener callers,
+            Budget memory,
+            LetterTimes times) {
         public static Host of(RouterLoop loop, Budget memory) {
-            return new Host(loop, loop, loop.router().clock(), loop.router().sleep(), new Throwaways(loop), memory);
+            return new Host(
+                    loop,
+                    loop,
+                    loop.router().clock(),
+                    loop.router().sleep(),
+                    new Throwaways(loop),
+                    memory,
+                    new LetterTimes());
         }
     }
 
