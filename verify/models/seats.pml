@@ -7,17 +7,18 @@
  * into the seat, and then by when they started. A view is the highest known run of each seat.
  *
  * Clients remember nothing and may reach any machine, even a replaced one. Their responses may be late or lost, and a
- * machine that takes no step is paused, cut off or dead. A new host's key comes from a folder that knows of no earlier
+ * machine that takes no step is paused, cut off or dead. So is one that will resume its run from a checkpoint. A new host's key comes from a folder that knows of no earlier
  * change. No host lies, and clocks are right: seats-liar.pml and seats-clocks.pml take those away.
  * The code is org.hollowmere.store.host.Seat and client.Quorum.
  *
- * It asserts three things:
+ * It asserts four things:
  * - A read lacks the record only after a double fault: one seat's disk was old while another's was old, empty or new.
  *   Such a disk counts until its host has caught up, which a replaced host never does. A machine that restarts after its key
  *   was started on another has an old disk.
  * - Even then a host tells the reader that unbroken_since has moved, unless the group has split: the writer or the reader
  *   has heard from a machine that goes on serving, unaware of its successor or twin. That takes five machines.
  *   So the usual search allows no such exception, and follows double faults among four. -DSPLITS follows all.
+ * - When all machines hear each other again, the seats have a confirmed record that any twin still has, even after a split.
  * - From every state with no double fault and at most one empty or new disk, the seats all serve again without a person.
  *
  * Each of these removes one safeguard:
@@ -25,6 +26,8 @@
  *   ONE_ANSWER        one host's answer is a read
  *   NO_SYNC           a receipt is given before the record is on the disk
  *   TRUST_DISK        a host that finds its disk in order serves at once
+ *   RESUME_OLD        a run outlasts its process without a look at its disk, as if it had been paused
+ *   LEASED_DONOR      one serving donor is enough where no seat has had two machines, which is all that a lease could show
  *   ONE_DONOR         a host catches up from one other seat
  *   ANY_RECEIPTS      two receipts need not name each other's runs
  *   ANY_ANSWERS       two answers need not name each other's runs
@@ -33,6 +36,7 @@
  *   SERVING_DONOR     only a serving host is a donor, as in Viewstamped Replication
  *   EARLY_VIEW        a receipt names the view from before its commit
  *   OPEN_WRITES       the receipt of a host that is catching up can confirm a record
+ *   NO_HANDOVER       a machine that a twin has ousted keeps its records to itself
  *   NO_BREAK          unbroken_since never moves
  */
 
@@ -215,6 +219,8 @@ inline ask(m, d) {
 
 #ifdef ONE_DONOR
 #define ENOUGH(m) (heard[m] != 0)
+#elif defined(LEASED_DONOR)
+#define ENOUGH(m) (heard[m] == OTHERS(m) || machines == 3 && donor[m] && heard[m] != 0 && !unsure[m])
 #else
 #define ENOUGH(m) (heard[m] == OTHERS(m))
 #endif
@@ -316,6 +322,27 @@ inline settle() {
     fi
 }
 
+/*
+ * All machines hear each other, and every call to a twin's address reaches the one with the higher run.
+ * Hosts copy from the other seats, and what an ousted twin has arrives only if it hands that over.
+ */
+#define HOLDS_KEY(m) (KEY(own[m]) == KEY(own[latest[seat[m]]]))
+inline meet() {
+    for (j : 0 .. 2) {
+        latest[j] = j;
+        for (i : 3 .. machines - 1) { latest[j] = (seat[i] == j && own[i] > own[latest[j]] -> i : latest[j]) }
+    }
+    a = false; b = has[latest[0]] || has[latest[1]] || has[latest[2]];
+    for (i : 0 .. machines - 1) {
+        a = a || EXISTS(i) && has[i] && HOLDS_KEY(i);
+#ifndef NO_HANDOVER
+        for (j : 0 .. 2) { if :: EXISTS(i) && j != seat[i] -> tell(latest[seat[i]], latest[j]); tell(latest[j], i) :: else fi }
+        b = b || EXISTS(i) && has[i] && OUSTED(i) && KEY(VIEW(i, seat[i])) == KEY(own[i])
+#endif
+    }
+    assert(!a || b)
+}
+
 #ifdef TWO_HOSTS
 #define MAY_START(s) (starts < STARTS)
 #define MAY_ARRIVE(s) (MAY_START(s) && machines < MACHINES && (TWO_HOSTS > 1 || s == 2 || donor[3]))
@@ -400,6 +427,9 @@ end:
     :: d_step { EXISTS(m) && SERVES(m) && confirmed && first != NONE && first != seat[m] && ANSWERS_MATCH(m) && !has[m] ->
         split = IS_SPLIT(m); judge(firstBroken || broken[m]); over = true }
 
+#ifdef RESUME_OLD
+    :: d_step { EXISTS(m) && SERVES(m) && has[m] -> has[m] = false }
+#endif
 #ifdef OPEN_WRITES
     :: d_step { EXISTS(m) && donor[m] && !OUSTED(m) && !confirmed && first != NONE && first != seat[m] && MATCHES(m) ->
         has[m] = true; confirmed = true; drop() }
@@ -440,6 +470,7 @@ end:
     :: false
 #else
     :: d_step { !over && !offered -> settle(); over = true }
+    :: d_step { !over && confirmed && machines > 3 && first == NONE && !(has[0] && has[1] && has[2]) -> meet(); over = true }
 #endif
     od
 }

@@ -257,6 +257,11 @@ final class SleepingDestination implements Destination {
                 }
 
                 @Override
+                public boolean givesUpEarly() {
+                    return lookup.answer.givesUpEarly();
+                }
+
+                @Override
                 public boolean isUrgent() {
                     return lookup.answer.isUrgent();
                 }
@@ -271,12 +276,6 @@ final class SleepingDestination implements Destination {
                 public void onFailed(Reason reason) {
                     lookups--;
                     lookup.answer.onFailed(reason);
-                }
-
-                @Override
-                public void onLapsed() {
-                    lookups--;
-                    lookup.answer.onLapsed();
                 }
             });
         }

@@ -6,6 +6,7 @@ import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Receipt;
+import org.hollowmere.core.stream.RecordWait;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class SleepingStream implements Stream {
     private long ackDueBy = Long.MIN_VALUE;
 
     private boolean promptReceipts;
+    private long patienceMillis = RecordWait.WHOLE_TIME;
     private boolean closing;
 
     SleepingStream(SleepingDestination destination, Address peer) {
@@ -107,6 +109,12 @@ final class SleepingStream implements Stream {
     }
 
     @Override
+    public void awaitRecordOnlyFor(long millis) {
+        patienceMillis = millis;
+        if (bound != null) bound.awaitRecordOnlyFor(millis);
+    }
+
+    @Override
     public void checkPeer() {
         if (bound != null) bound.checkPeer();
     }
@@ -175,6 +183,7 @@ final class SleepingStream implements Stream {
         bound = destination.bind(this);
         if (invitation != null) bound.useOnly(invitation);
         if (promptReceipts) bound.expectPromptReceipts();
+        bound.awaitRecordOnlyFor(patienceMillis);
         return bound;
     }
 }

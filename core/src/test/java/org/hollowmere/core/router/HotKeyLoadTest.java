@@ -32,15 +32,10 @@ class HotKeyLoadTest {
         public void onFailed(Reason reason) {
             throw new IllegalStateException(reason.code());
         }
-
-        @Override
-        public void onLapsed() {
-            throw new IllegalStateException("lapsed");
-        }
     }
 
     @Test
-    void noFloodfillServesOverTwiceItsShareOfAPopularAddress() {
+    void noKeeperServesOverTwiceItsShareOfAPopularAddress() {
         List<App> readers = IntStream.range(0, READERS)
                 .mapToObj(i -> network.relays.get(ADDRESSES + i % 9).hostUnpublished())
                 .toList();
@@ -69,7 +64,7 @@ class HotKeyLoadTest {
     }
 
     private long[] requests() {
-        return network.floodfills.stream()
+        return network.keepers().stream()
                 .mapToLong(machine -> machine.router().status().counters().getOrDefault("floodfill_lookups", 0L))
                 .toArray();
     }

@@ -21,35 +21,52 @@ class PartialTableTest {
     private final App reader = readersRouter.hostUnpublished();
 
     @Test
-    void theFloodfillsThatItAsksInsteadDoNotDenyTheAddress() throws Refused, ReflectiveOperationException {
+    void theFloodfillsThatItAsksInsteadDoNotDenyTheAddress() throws Refused {
         App owner = network.relays.getFirst().host();
         network.run(60_000);
         FloodfillTable table = readersRouter.netDb().floodfills();
-        List<RouterInfo> replicas = table.all().stream()
-                .filter(floodfill -> owner.replicas.contains(floodfill.contact()))
-                .toList();
-        assertThat(replicas).hasSize(8);
-        // A table that never had them has seen no change, and so does not count as unsettled.
-        Field changes = FloodfillTable.class.getDeclaredField("recentChanges");
-        changes.setAccessible(true);
-        changes.set(table, null);
+        List<RouterInfo> replicas = replicasOf(owner);
         reader.connect(owner).send(new Message(new byte[1]));
         for (int step = 0; step < 1_000; step++, network.run(10)) replicas.forEach(table::remove);
         network.run(50_000);
 
         assertThat(reader.failureReasons).isEmpty();
+        assertThat(owner.received).hasSize(1);
     }
 
     @Test
-    void anAddressThatIsOfflineIsStillDeniedAtOnce() throws Refused {
+    void norIsAPersonToldThatItIsNotFound() throws Refused, ReflectiveOperationException {
+        App owner = network.relays.getFirst().host();
         network.run(60_000);
-        for (int i = 0; i < 10; i++) {
-            reader.destination()
-                    .connect(Seed.generate(network.random).address(network.crypto))
-                    .send(new Message(new byte[1]));
+        FloodfillTable table = readersRouter.netDb().floodfills();
+        List<RouterInfo> replicas = replicasOf(owner);
+        replicas.forEach(table::remove);
+        // A table that never had them has seen no change, and so counts as steady.
+        Field census = FloodfillTable.class.getDeclaredField("census");
+        census.setAccessible(true);
+        census.set(table, null);
+        for (int step = 0; step < 2_500; step++, network.run(10)) {
+            replicas.forEach(table::remove);
+            if (step == 1_000) reader.visit(owner.destination().address());
         }
+
+        assertThat(reader.failureReasons).containsExactly(Reason.NO_RECORD);
+    }
+
+    @Test
+    void aPersonWhoWaitsIsSoonToldOfAnAddressThatIsOffline() throws Refused {
+        network.run(60_000);
+        for (int i = 0; i < 10; i++) reader.visit(Seed.generate(network.random).address(network.crypto));
         network.run(2_000);
 
         assertThat(reader.failureReasons).hasSize(10).containsOnly(Reason.NOT_FOUND);
+    }
+
+    private List<RouterInfo> replicasOf(App owner) {
+        List<RouterInfo> replicas = readersRouter.netDb().floodfills().all().stream()
+                .filter(floodfill -> owner.replicas.contains(floodfill.contact()))
+                .toList();
+        assertThat(replicas).hasSize(8);
+        return replicas;
     }
 }

@@ -53,11 +53,15 @@ public final class Checker {
         var delivery = new DeliveryCheck(timeline, findings);
         var collapse = new CollapseCheck(network, timeline, history.run().scenario(), isIsolated);
         var bursts = new BurstCheck(history.run().scenario());
+        var missingRecords = new MissingRecordCheck(network, timeline, findings);
         delivery.checkStrays(network);
         history.eachPart(Kind.Subject.CONVERSATION, part -> {
             Transcript.each(
                     part,
-                    onlooker.andThen(delivery::check).andThen(collapse::count).andThen(bursts::count));
+                    onlooker.andThen(delivery::check)
+                            .andThen(collapse::count)
+                            .andThen(bursts::count)
+                            .andThen(missingRecords::check));
             return part.of(Kind.CONVERSATION).size();
         });
         LinkageCheck.check(network, timeline, tunnels, findings);

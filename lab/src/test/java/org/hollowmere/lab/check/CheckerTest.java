@@ -152,30 +152,18 @@ class CheckerTest {
     }
 
     @Test
-    void theOwnersRestartExcusesALinkAndTheReportSaysSo() throws IOException {
+    void catchesAPairAtItsOwnersRestartAndCountsItOnce() throws IOException {
         restart(1, 105_000);
         history.probed(110_000, 1);
         history.paired(105_100, 2, 1, Kind.Trace.LINK, false);
         history.paired(160_000, 2, 1, Kind.Trace.LINK, false);
+        history.paired(106_000, 4, 1, Kind.Trace.PEER_BACKUP, false);
 
-        JsonNode report = run.report();
-        assertThat(report.get("stories")).isEmpty();
-        assertThat(report.get("excused")).hasToString("{\"linkage_own_restart\":1}");
+        assertStories("linkage", "At 105.100 s, router 2 held", "router 4 held");
     }
 
     @Test
-    void butNeitherABackupNorAPairThatOutlastsTheOldRecord() throws IOException {
-        restart(1, 105_000);
-        history.probed(110_000, 1);
-        history.paired(106_000, 2, 1, Kind.Trace.PEER_BACKUP, false);
-        history.paired(106_000, 4, 1, Kind.Trace.LINK, false);
-        history.paired(160_001, 4, 1, Kind.Trace.LINK, false);
-
-        assertStories("linkage", "router 2 held", "At 160.001 s, router 4 held");
-    }
-
-    @Test
-    void nothingExcusesARecordThatIsGivenToARelayWithItsRoutersAddress() throws IOException {
+    void catchesARecordThatIsGivenToARelayWithItsRoutersAddress() throws IOException {
         history.killed(100_000, 3);
         history.paired(101_000, 4, 1, Kind.Trace.LINK, true);
 
@@ -325,6 +313,61 @@ class CheckerTest {
         assertThat(report.get("stories")).isEmpty();
         assertThat(report.at("/checked/absence").asInt()).isOne();
         assertThat(report.at("/excused/absence_starting").asInt()).isEqualTo(excused);
+    }
+
+    @Test
+    void catchesAMessageThatFailsForWantOfAPublishedRecord() throws IOException {
+        run.add(Kind.RENEWED, 9, 12_000);
+        failForWantOfARecord();
+        assertStories(
+                "absence",
+                "failed for want of a record, though floodfills had acknowledged the record of destination 9");
+    }
+
+    @Test
+    void alsoOneJustAfterARestart() throws IOException {
+        restart(9, 33_000);
+        run.add(Kind.RENEWED, 9, 36_000);
+        run.add(Kind.PROBED, 9, 55_000);
+        failForWantOfARecord();
+        assertStories("absence", "failed for want of a record");
+    }
+
+    @Test
+    void andJustAfterEitherEndWasCutOff() throws IOException {
+        run.add(Kind.ISOLATED, 1, -90_000, 35_000);
+        run.add(Kind.ISOLATED, 9, -90_000, 35_000);
+        run.add(Kind.RENEWED, 9, 36_000);
+        failForWantOfARecord();
+        assertStories("absence", "failed for want of a record");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11999, 5, absence_unrenewed", "36001, 5, absence_not_yet_published", "36000, 1, absence_sender_cut_off"
+    })
+    void butCountsItAsExcusedIfThereWasNoRecordToGet(long renewedAt, int cutOff, String excuse) throws IOException {
+        run.add(Kind.RENEWED, 9, renewedAt);
+        run.add(Kind.ISOLATED, cutOff, 0, 90_000);
+        failForWantOfARecord();
+        JsonNode report = run.report();
+        assertThat(report.get("stories")).isEmpty();
+        assertThat(report.at("/excused/" + excuse).asInt()).isOne();
+    }
+
+    @Test
+    void andAsRightIfItsRouterHasDied() throws IOException {
+        run.add(Kind.RENEWED, 9, 36_000);
+        history.killed(44_000, 9);
+        failForWantOfARecord();
+        JsonNode report = run.report();
+        assertThat(report.get("stories")).isEmpty();
+        assertThat(report.get("excused")).isEmpty();
+        assertThat(report.at("/checked/absence").asInt()).isOne();
+    }
+
+    private void failForWantOfARecord() {
+        accept(0, 1);
+        history.failed(52_000, 0, 0, NOT_DELIVERED, Reason.NO_RECORD);
     }
 
     private void endConversations(int failed, Reason reason, int delivered) {

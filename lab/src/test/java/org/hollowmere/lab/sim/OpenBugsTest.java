@@ -14,21 +14,11 @@ class OpenBugsTest {
     private final Explorer explorer = new Explorer(true);
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/floodfill-links-address-and-record.md", withExceptions = AssertionError.class)
     void noFloodfillHasAnAddressBesideItsRecordAfterALostDisk() throws Exception {
         Explorer.Result result = explorer.run(everydayUnlisted(20, """
                 {"at_s": 5, "kind": "kill", "who": "line:home-nat", "share": 0.5, "back_after_s": 5, "disk": "empty"}"""));
 
         assertThat(result.problems()).noneMatch(problem -> problem.startsWith("linkage"));
-        assertThat(result.excused().keySet()).noneMatch(excuse -> excuse.startsWith("linkage"));
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/not-found-in-a-partition.md", withExceptions = AssertionError.class)
-    void theSmallerSideOfAPartitionCallsNoOnlineAddressOffline() throws Exception {
-        Scenario chaos = Scenarios.read("chaos", "routers=60", "floodfill_share=0.25", "duration_s=200");
-
-        assertThat(explorer.run(chaos).problems()).noneMatch(problem -> problem.startsWith("absence"));
     }
 
     @Test

@@ -3,6 +3,8 @@ package org.hollowmere.newsroom.host;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +16,7 @@ import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.upgrade.Converter;
 import org.hollowmere.store.group.SeatKey;
 import org.hollowmere.store.host.StoreHost;
+import org.hollowmere.store.platform.BootMemory;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Signal;
@@ -30,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger("host");
 
-    /** Counting the unfetched mail takes at most one part in so many of the time. */
+    /** Counting the unfetched mail takes at most one part in so many of the time, unless the warnings would then be over a minute old. */
     private static final int REST_FACTOR = 10;
 
     /** Junk from before any present desk was made is never marked as fetched, and must not be reported for ever. */
@@ -60,10 +63,11 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private boolean sweepFailed;
 
     /** Quick at any size. It fails if the folder is another newsroom's or another version's. */
-    public NewsroomHost(Path folder, SeatKey key, long quota, Converter converter) throws IOException {
+    public NewsroomHost(Path folder, SeatKey key, long quota, Converter converter, BootMemory memory)
+            throws IOException {
         policy = new NewsroomPolicy(key, quota, this::onChange);
         old = converter.openHost(folder, NewsroomId.of(key.view().group()));
-        store = new StoreHost(folder, key, policy, quota, old::importMail);
+        store = new StoreHost(folder, key, policy, quota, old::importMail, memory);
     }
 
     /** Once the transport, which has this host's address, is ready. */
@@ -78,12 +82,14 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     /** What the operator should put right. */
     public List<String> warnings() {
+        if (store.isStalled()) return OperatorWarnings.STALLED;
+
         return warnings.current(store.standing().state() != Standing.State.OUSTED && !isCaughtUp());
     }
 
     /** As of the last minute or so. Empty until the host has started and knows the date. */
     public Optional<NewsroomStatus> status() {
-        return status;
+        return status.map(last -> store.isStalled() ? last.withTrouble() : last);
     }
 
     @Override
@@ -130,8 +136,9 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                     hasChanged.set(true);
                     LOG.debug("Cannot check the newsroom host: {}", e.getMessage());
                 }
-                Platform.current()
-                        .sleep(timeouts.retry().plus(Futures.since(began).multipliedBy(REST_FACTOR)));
+                // A machine that was paused meanwhile has not worked for all that time.
+                Duration rest = Futures.since(began).multipliedBy(REST_FACTOR);
+                Platform.current().sleep(timeouts.retry().plus(Collections.min(List.of(rest, timeouts.response()))));
                 due.await(timeouts.straggler().dividedBy(2));
             }
         } catch (InterruptedException _) {

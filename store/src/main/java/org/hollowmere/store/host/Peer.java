@@ -3,6 +3,7 @@ package org.hollowmere.store.host;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.store.client.HostChannel;
@@ -13,6 +14,7 @@ import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.protocol.Request;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class Peer implements AutoCloseable {
     private final AtomicLong excess;
     private volatile @Nullable Standing standing;
     private volatile long heardAt = Platform.current().nanoTime();
+    private volatile OptionalLong unansweredSince = OptionalLong.empty();
     private volatile boolean lacksRoom;
 
     Peer(Copier.Parts host, Address address, AtomicLong excess) {
@@ -55,7 +58,10 @@ final class Peer implements AutoCloseable {
     }
 
     <T extends Response> T await(HostChannel.Call call, Class<T> type) throws IOException {
+        if (unansweredSince.isEmpty())
+            unansweredSince = OptionalLong.of(Platform.current().nanoTime());
         HostChannel.Answer answer = call.await(host.network().timeouts().response());
+        unansweredSince = OptionalLong.empty();
         standing = answer.standing();
         heardAt = Platform.current().nanoTime();
         T response = answer.as(type);
@@ -83,8 +89,18 @@ final class Peer implements AutoCloseable {
                 && standing().filter(it -> it.percentFull() == 100).isPresent();
     }
 
+    /** It has been asked, and has not answered in a straggler's time. */
+    boolean isOverdue() {
+        return unansweredSince.stream()
+                .anyMatch(at -> Futures.hasPassed(host.network().timeouts().straggler(), at));
+    }
+
     boolean isSilent() {
         return Futures.hasPassed(host.network().timeouts().response(), heardAt);
+    }
+
+    Policy.Admission admission(Entry entry) {
+        return admission(entry.isTombstone() || entry.floor().isPresent() ? 0 : entry.size());
     }
 
     /** Copies ignore the policy's quotas, or a host could not catch up with records that others have confirmed. */
@@ -114,6 +130,11 @@ final class Peer implements AutoCloseable {
 
     boolean lacksRoom() {
         return lacksRoom;
+    }
+
+    /** The next call opens a new stream, which may reach another machine with that address. */
+    void reset() {
+        channel.reset();
     }
 
     @Override

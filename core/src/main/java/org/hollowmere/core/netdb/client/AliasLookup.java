@@ -37,13 +37,13 @@ final class AliasLookup {
     private final Alias alias;
     private final Predicate<Address> isNamed;
     private final Aliases.Answer answer;
+    private final Set<RouterId> asked = new HashSet<>();
     private final Set<RouterId> saidNo = new HashSet<>();
     private final PathConflicts conflicts = new PathConflicts();
     private final Timer timer;
     private final long startedAt;
     private int rounds;
     private long today;
-    private long position;
     /** Only these can deny the alias. The others hold it only if the owner could not reach these. */
     private List<RouterInfo> nearest = List.of();
 
@@ -84,14 +84,15 @@ final class AliasLookup {
     }
 
     private boolean isDenied() {
-        // Those that have just become the nearest may have said no while they were not.
-        return table.isSettledAround(position)
-                && 2 * denials(nearest) > nearest.size()
-                && ReplicaOrder.isDeniedInCommon(table, position, nearest, replica -> saidNo.contains(replica.id()));
+        int denials = countNearest(saidNo);
+        return table.isSteady()
+                && 2 * denials > nearest.size()
+                && Replication.areSure(denials, countNearest(asked) - denials);
     }
 
-    private long denials(List<RouterInfo> among) {
-        return among.stream().map(RouterInfo::id).filter(saidNo::contains).count();
+    private int countNearest(Set<RouterId> among) {
+        return (int)
+                nearest.stream().map(RouterInfo::id).filter(among::contains).count();
     }
 
     /** Sends one round of requests. Returns how long the replies should take, or 0 if nothing could be sent. */
@@ -99,9 +100,9 @@ final class AliasLookup {
         if (day != today) saidNo.clear();
         today = day;
         var slot = AliasSlot.of(env.crypto(), alias, day);
-        position = slot.revealPrefix();
-        List<RouterInfo> replicas = tunnelRpc.nearestForLookup(
-                table, position, rounds == 0 ? Replication.REPLICAS : AliasPublisher.MAX_REPLICAS);
+        long position = slot.revealPrefix();
+        List<RouterInfo> replicas =
+                table.replicas(position, rounds == 0 ? Replication.REPLICAS : AliasPublisher.MAX_REPLICAS);
         nearest = replicas.subList(0, Math.min(Replication.REPLICAS, replicas.size()));
         long timeout = 0;
         for (int i = 0; i < replicas.size(); i++) {
@@ -109,6 +110,7 @@ final class AliasLookup {
             TunnelRpcClient.TunnelPair pair =
                     saidNo.contains(replica.id()) ? null : tunnelRpc.choosePair(conflicts, rounds + i, replica);
             if (pair == null) continue;
+            asked.add(replica.id());
             ReturnAddress replyTo = tunnelRpc.awaitReply(pair, reply -> onReply(replica, day, reply));
             tunnelRpc.send(
                     pair, replica, new NetDbRequest.FindAlias(slot, replyTo), TraceTag.of(TraceTag.Purpose.ALIAS));
@@ -129,6 +131,6 @@ final class AliasLookup {
         }
         // A full slot may have had no room for the true entry.
         boolean denies = entries.size() < AliasSlot.MAX_ENTRIES && day == today;
-        if (denies && table.isSettledAround(position)) saidNo.add(replica.id());
+        if (denies && table.isSteady()) saidNo.add(replica.id());
     }
 }

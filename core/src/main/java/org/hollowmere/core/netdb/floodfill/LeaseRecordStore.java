@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * out.
  */
 public final class LeaseRecordStore {
-    /** Much longer than a record stays fresh, to distinguish LAPSED from NOT_FOUND. */
+    /** Much longer than a record stays fresh, so that an owner whose renewals are late is not taken to have gone. */
     private static final long KEEP_MILLIS = 60_000;
 
     private final Environment env;
@@ -53,15 +53,6 @@ public final class LeaseRecordStore {
     LeaseRecord fresh(RecordKey id) {
         LeaseRecord record = held(id);
         return record != null && isFresh(record.freshness()) ? record : null;
-    }
-
-    /** 0 if no fresh record is held. */
-    long millisUntilStale(BlindedKey key) {
-        LeaseRecord record = fresh(key);
-        if (record == null || !env.time().isSynchronised()) return 0;
-        return record.freshness().madeAt()
-                + FreshnessSignature.GOOD_FOR_MILLIS
-                - env.time().now();
     }
 
     /** Fresh or not. */

@@ -40,16 +40,8 @@ final class WarmUp {
         returnedWarmAt = env.now() + Replication.SETTLING_MILLIS;
     }
 
-    boolean isServing() {
-        return servingWarmAt != Timers.NEVER;
-    }
-
-    boolean hasEverEnded() {
-        return env.now() >= servingWarmAt;
-    }
-
     boolean isWarm() {
-        return hasEverEnded() && env.now() >= returnedWarmAt && !isAbsent();
+        return env.now() >= Math.max(servingWarmAt, returnedWarmAt) && !isAbsent();
     }
 
     private boolean isAbsent() {

@@ -9,8 +9,6 @@ public final class Replication {
      * of 8.
      */
     public static final int REPLICAS = 8;
-    /** The quorum for "not found" among the replicas. The others need only have had time to answer: they may be dead. */
-    public static final int DENIALS_NEEDED = 6;
 
     /** A lookup considers only this many floodfills, nearest the key first. */
     public static final int FARTHEST = 24;
@@ -19,4 +17,13 @@ public final class Replication {
     public static final long SETTLING_MILLIS = 45_000;
 
     private Replication() {}
+
+    /**
+     * Whether replicas are sure enough of a record's absence for a caller to be told "not found".
+     *
+     * @param others those that were asked too, and are silent or not sure. One may be dead or new at any time.
+     */
+    public static boolean areSure(int sure, int others) {
+        return others <= 1 && sure > others;
+    }
 }

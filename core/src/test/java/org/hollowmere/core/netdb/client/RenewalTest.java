@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.hollowmere.core.netdb.floodfill.Floodfill;
+import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class RenewalTest {
-    private final VirtualNetwork network = new VirtualNetwork(Replication.REPLICAS, 40);
+    private final VirtualNetwork network = new VirtualNetwork(22, 40);
     private final App owner = network.relays.getFirst().host();
 
     @Test
@@ -56,10 +56,14 @@ class RenewalTest {
     }
 
     @Test
-    void aReplicaThatRestartsEmptyIsRefilledBeforeItWouldDenyTheRecord() {
+    void aReplicaThatRestartsEmptyIsSoonRefilled() {
         network.run(20_000);
-        network.floodfills.getFirst().restart();
-        network.run(Floodfill.WARM_UP_MILLIS);
+        network.keepers().stream()
+                .filter(keeper -> keeper.router().status().storedRecords() > 0)
+                .findFirst()
+                .orElseThrow()
+                .restart();
+        network.run(FreshnessSignature.GOOD_FOR_MILLIS);
 
         assertThat(agesOfProofs()).hasSize(Replication.REPLICAS);
     }

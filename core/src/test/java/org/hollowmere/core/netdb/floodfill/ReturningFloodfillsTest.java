@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.LeaseSet;
-import org.hollowmere.core.netdb.client.LookupCandidates;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
@@ -70,13 +69,7 @@ class ReturningFloodfillsTest {
     void aLateRenewalIsNoProofThatTheOwnerHasGone() {
         network.evict(home.endpoint);
         keepAsking(35_000);
-        assertThat(failures).contains(Reason.TIMEOUT).doesNotContain(Reason.NOT_FOUND);
-    }
-
-    @Test
-    void aReaderThatCanAskNobodyHasNoDenial() {
-        assertThat(new LookupCandidates(List.of(), network.random, _ -> false).isDeniedByEnough())
-                .isFalse();
+        assertThat(failures).contains(Reason.NO_RECORD).doesNotContain(Reason.NOT_FOUND);
     }
 
     private void assertNoFalseDenialWhileTheOwnerIsSlowToLearn() {
