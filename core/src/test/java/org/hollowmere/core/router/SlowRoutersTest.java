@@ -67,6 +67,13 @@ class SlowRoutersTest {
 
     @Test
     @Tag("slow")
+    void norDoesAStepOfAboutTwoSeconds() throws Refused {
+        for (int millis = 1_800; millis <= 2_600; millis += 200)
+            new SlowRoutersTest().assertAllGoAtOnceAndArrive(millis);
+    }
+
+    @Test
+    @Tag("slow")
     @ExpectedToFail("journal/bugs/sudden-delay-times-out-messages.md")
     void norDoesALargerStepInTheirDelayFailAny() throws Refused {
         for (int millis = 2_700; millis <= 3_050; millis += 5) new SlowRoutersTest().assertAllGoAtOnceAndArrive(millis);

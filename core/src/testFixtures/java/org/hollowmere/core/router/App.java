@@ -46,7 +46,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     final List<Reason> closeReasons = new ArrayList<>();
     final Set<Stream> heardOn = new LinkedHashSet<>();
     final Set<Stream> openStreams = new LinkedHashSet<>();
-    final Set<Notice.Kind> notices = EnumSet.noneOf(Notice.Kind.class);
+    public final Set<Notice.Kind> notices = EnumSet.noneOf(Notice.Kind.class);
     final List<String> readers = new ArrayList<>();
     boolean acknowledges = true;
     int answersFromCache;

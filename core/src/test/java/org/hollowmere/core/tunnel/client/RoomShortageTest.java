@@ -2,13 +2,17 @@ package org.hollowmere.core.tunnel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.tunnel.cell.Notice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RoomShortageTest {
     private final VirtualNetwork network = new VirtualNetwork(4, 12);
@@ -83,6 +87,20 @@ class RoomShortageTest {
         network.run(60_000);
 
         assertThat(late.tunnelCounts()).containsExactly(2, 2, 2, 2);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/floodfill-at-its-limit-sheds-tunnels.md")
+    void noHopLeavesIfTheFloodfillsHaveNoRoomEither() {
+        var full = new VirtualNetwork(4, 12);
+        Machine router = full.relays.getFirst();
+        List<App> apps = List.of(router.host(), router.host());
+        full.run(40_000);
+        Stream.concat(full.floodfills.stream(), full.relays.stream())
+                .forEach(relay -> relay.router().limitUplink(1));
+        full.run(120_000);
+
+        assertThat(apps).noneMatch(app -> app.notices.contains(Notice.Kind.LEAVING));
     }
 
     /** Every path begins at one of these. A floodfill with no room for its replies would shed its tunnels. */

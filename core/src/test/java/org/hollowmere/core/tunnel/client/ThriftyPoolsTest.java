@@ -3,6 +3,7 @@ package org.hollowmere.core.tunnel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.hollowmere.core.router.App;
@@ -10,9 +11,29 @@ import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class ThriftyPoolsTest {
+    @Test
+    @ExpectedToFail("journal/bugs/idle-stream-passes-for-a-conversation.md")
+    void anIdleStreamNeverBringsTheSparesBack() throws Exception {
+        var network = new VirtualNetwork(8, 40);
+        App peer = network.relays.get(1).host();
+        List<App> callers =
+                Stream.generate(network.relays.getFirst()::host).limit(8).toList();
+        for (App caller : callers) caller.tell(peer, new byte[] {1});
+
+        var shrunk = new HashSet<App>();
+        for (int minute = 0; minute < 30; minute++) {
+            network.run(60_000);
+            callers.stream()
+                    .filter(app -> app.tunnelCounts().equals(List.of(1, 2, 1, 1)))
+                    .forEach(shrunk::add);
+            assertThat(shrunk).allMatch(app -> app.tunnelCounts().equals(List.of(1, 2, 1, 1)));
+        }
+    }
+
     @Test
     void aRouterWithManyAddressesKeepsSecondTunnelsOnlyWhereTheyAreUsed() throws Exception {
         var network = new VirtualNetwork(8, 72);
