@@ -10,4 +10,6 @@ On real processes, applications wrote long messages to lists of which every seco
 
 **The cure.** While that memory is short, a stream without a record asks all replicas, and ends as `not_found` once they have been sure twice. One that is evicted all the same says why it has no record.
 
+On real processes, a list of 120 messages of 200 kB then took 6 s, as before the change, and not 36 (one run).
+
 **What it costs.** A message then does not wait for an owner that has been gone for over a minute. Messages to addresses that went less than a minute ago still hold their memory, as they always did.

@@ -1,11 +1,11 @@
-# A server that a firewall cuts off from most of its cards is `not_found`
+# A server that a firewall cut off from most of its cards was `not_found`
 
-    Status: open
-    Test: ManyCardsTest (both are expected to fail), for the same cause. None has the firewall
+    Status: fixed
+    Test: ManyCardsTest, for the same cause. None has the firewall
     Found by: a model testing b664abbb
 
-**How it showed.** On real processes, in one run of four, two of eight published addresses were `not_found` for all of 168 s, while their own messages arrived. In the other three runs `open` failed, which has not been traced.
+**How it showed.** On real processes, in one run of four, two of eight published addresses were `not_found` for all of 168 s, while their own messages arrived. In the other three runs `open` failed.
 
-**Cause.** As in [new-server-is-not-found](new-server-is-not-found.md): the owner stores nothing at floodfills that it has dialled, and readers do not know which those are.
+**Cause.** As in [new-server-is-not-found](new-server-is-not-found.md): the owner stored nothing at floodfills that it had dialled, and readers did not know which those were. A server that kept dialling eleven of twelve floodfills then probably had too few left to publish at all. That was not traced.
 
-**Next.** [Lookups without verdicts](../decisions/silence-proves-nothing.md), and [one rule for replicas](../decisions/records-or-addresses.md). Neither is in the tree.
+**The cure** is [one rule for replicas](../decisions/records-or-addresses.md). With [lookups without verdicts](../decisions/silence-proves-nothing.md) alone, no address could be published. With both, all eight were, and all 64 messages arrived. Each is one run.
