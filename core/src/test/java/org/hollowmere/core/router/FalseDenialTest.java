@@ -32,7 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 @Tag("slow")
 final class FalseDenialTest {
-    private enum Caller {
+    enum Caller {
         MESSAGE,
         PERSON
     }
