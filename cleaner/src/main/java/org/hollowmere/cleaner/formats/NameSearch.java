@@ -50,6 +50,9 @@ public final class NameSearch {
 
     private static final Pattern MARKS = Pattern.compile("\\p{M}+");
 
+    /** Each letter's {@link #unmarked} form, once it has been met. Normalising whole texts made binary files slow to search. */
+    private static final String[] UNMARKED = new String[Character.MAX_VALUE + 1];
+
     /** No path, address or number. */
     private static final Pattern PERSON = Pattern.compile("[\\p{L}\\p{M} .,'’-]+");
 
@@ -167,9 +170,21 @@ public final class NameSearch {
 
     /** Names are often typed without their accents, and with the nearest letters that a keyboard or a code page has. */
     private static String unmarked(String text) {
-        String apart = Normalizer.normalize(text, Normalizer.Form.NFKD);
-        return inArabicLetters(Normalizer.normalize(MARKS.matcher(apart).replaceAll(""), Normalizer.Form.NFC))
-                .replace('ı', 'i');
+        var plain = new StringBuilder(text.length());
+        for (int at = 0; at < text.length(); ) {
+            int letter = text.codePointAt(at);
+            at += Character.charCount(letter);
+            if (letter < 0x80) plain.append((char) letter);
+            else if (!Character.isBmpCodePoint(letter)) plain.append(unmarked(letter));
+            else if (UNMARKED[letter] != null) plain.append(UNMARKED[letter]);
+            else plain.append(UNMARKED[letter] = unmarked(letter));
+        }
+        return plain.toString();
+    }
+
+    private static String unmarked(int letter) {
+        String apart = Normalizer.normalize(Character.toString(letter), Normalizer.Form.NFKD);
+        return inArabicLetters(MARKS.matcher(apart).replaceAll("")).replace('ı', 'i');
     }
 
     private static String inArabicLetters(String text) {
@@ -253,10 +268,10 @@ public final class NameSearch {
             int length = kept + content.readNBytes(piece, kept, PIECE - kept);
             String text = new String(piece, 0, length, UTF_8);
             searchText(text);
-            if (text.contains("\\") || text.contains("&#")) searchText(unescaped(text));
             if (text.contains("\ufffd")) {
                 for (Charset page : codePages) searchText(new String(piece, 0, length, page));
             }
+            if (!text.contains("\0") && (text.contains("\\") || text.contains("&#"))) searchText(unescaped(text));
             if (text.contains("\0")) {
                 for (Charset wide : List.of(UTF_16LE, UTF_16BE)) searchText(new String(piece, 0, length, wide));
             }
