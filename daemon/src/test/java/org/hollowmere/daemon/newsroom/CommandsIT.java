@@ -76,7 +76,7 @@ class CommandsIT {
                 .matches(reply -> reply.text("from").equals("Ada Lindqvist")
                         && reply.text("text").equals("needle-reply"));
         assertThat(home).isEmptyDirectory();
-        NEWSROOM.kill(second);
+        NEWSROOM.cutPower(second);
         NEWSROOM.start(second);
         Run.await("the restarted host to answer, since replies need two", () -> {
             try (Run replies = NEWSROOM.tip(home, phrase, "replies", invitation)) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,6 +68,25 @@ final class RealNewsroom implements BeforeAllCallback, AfterAllCallback {
         ProcessHandle process = router(router).process().orElseThrow();
         process.destroyForcibly();
         process.onExit().join();
+    }
+
+    /** The same, and its checkpoint goes, as with its machine's power. */
+    void cutPower(int router) throws IOException {
+        long pid = router(router).process().orElseThrow().pid();
+        var inMemory = new ArrayList<Path>();
+        try (var descriptors = Files.newDirectoryStream(Path.of("/proc/" + pid + "/fd"))) {
+            for (Path descriptor : descriptors) {
+                try {
+                    Path file = Files.readSymbolicLink(descriptor);
+                    if (file.toString().matches(".*/hollowmere-\\p{XDigit}{32}")) inMemory.add(file);
+                } catch (NoSuchFileException _) {
+                    // It has been closed meanwhile.
+                }
+            }
+        }
+
+        kill(router);
+        for (Path file : inMemory) Files.delete(file);
     }
 
     void start(int router) throws Problem {
