@@ -2,7 +2,7 @@
 
     Findings: K1
     Status: fixed
-    Test: StoreSearchTest.whenItsHalvesHaveMetTheGroupHasWhatTheOlderOneConfirmed, noDrawnStoryLosesARecordWithATwinThatMayBeSwitchedOff, HandoverTest
+    Test: StoreSearchTest.whenItsHalvesHaveMetTheGroupHasWhatTheOlderOneConfirmed, noDrawnStoryLosesARecordWithATwinThatMayBeSwitchedOff, HandoverTest, verify/harness/run newsroom --only a_group_splits_and_its_older_twins_are_switched_off
     Found by: a model reading b664abbb
 
 **How it showed.** Two hosts are cut off, and their keys are started on new machines. The old two go on confirming mail: [the group has split](split-group-gives-no-warning.md).
@@ -10,6 +10,7 @@ When the cut heals they are ousted, and say "Stop one of them". The operator doe
 
 The model and the judge excused every record of a split. Both now demand that the group has what a twin had when it let itself be switched off.
 `seats.pml` fails with `-DNO_HANDOVER`. Before the cure, the written story failed on each of its three seeds, and so did the drawn stories.
+On real processes, with seed 86004, b664abbb lost a confirmed tip and its file. With the cure the desk got both, and the twins had handed over by the first look, 20 s after the halves met.
 
 **Cause.** Hosts only pull. Twins share an address, so nobody can choose which of them a call reaches.
 
