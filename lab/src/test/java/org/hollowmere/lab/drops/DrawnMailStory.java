@@ -110,21 +110,23 @@ final class DrawnMailStory {
     /** With tiny caches, pages and periods at its routers. It ends with a time without faults, after which all room must be free. */
     static DrawnMailStory withSmallBounds(World world) throws Exception {
         world.hasSmallBounds = true;
-        return new DrawnMailStory(world).withSmallHosts();
+        return new DrawnMailStory(world).forgettingLabels();
     }
 
     static DrawnMailStory withSmallBounds(World world, Handover handover) throws Exception {
         world.hasSmallBounds = true;
-        return new DrawnMailStory(world, handover).withSmallHosts();
+        return new DrawnMailStory(world, handover).forgettingLabels();
     }
 
-    /** In a quarter of the stories their disks have room for only a few long letters, and in another quarter their quota has. */
-    private DrawnMailStory withSmallHosts() throws IOException {
+    private DrawnMailStory forgettingLabels() {
         model.excuse(MailModel.Excuse.FORGETS_LABELS);
-        RandomGenerator limits = world.stream("limits");
-        int kind = limits.nextInt(4);
-        if (kind > 1) return this;
+        return this;
+    }
 
+    /** Their disks have room for only a few long letters, or else their quotas have. */
+    DrawnMailStory withSmallHosts() throws IOException {
+        RandomGenerator limits = world.stream("limits");
+        int kind = limits.nextInt(2);
         model.excuse(MailModel.Excuse.FULL_DISK);
         long room = limits.nextLong(1 << 20, 3 << 20);
         model.log((kind == 0 ? "the hosts' disks" : "the hosts' quotas") + " leave " + room);

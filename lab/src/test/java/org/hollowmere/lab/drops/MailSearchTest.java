@@ -31,7 +31,7 @@ class MailSearchTest {
     /**
      * Takes a first seed and a count. It prints the story of a single seed that fails, and else one line for each. With {@code begin}
      * or {@code end}, and a folder, it tells only that part of each story, and the folder has what lies between. With {@code small},
-     * its routers have tiny bounds, as they have at the end of a story with an odd seed.
+     * its routers have tiny bounds, as they have at the end of a story with an odd seed. With {@code full}, its hosts have little room too.
      */
     static void main(String[] arguments) throws Exception {
         long first = Long.parseLong(arguments[0]);
@@ -44,11 +44,10 @@ class MailSearchTest {
                 else
                     World.run(
                             seed,
-                            world -> showings.put("messages shown", (long) (arguments.length > 2
-                                            ? DrawnMailStory.withSmallBounds(world)
-                                            : new DrawnMailStory(world))
-                                    .hostile()
-                                    .tell()));
+                            world -> showings.put("messages shown", (long)
+                                    storyOf(world, arguments.length > 2 ? arguments[2] : "")
+                                            .hostile()
+                                            .tell()));
                 return new Search.Result(List.of(), showings);
             } catch (AssertionError e) {
                 return new Search.Result(List.of(findingOf(e, count == 1)), showings);
@@ -56,6 +55,15 @@ class MailSearchTest {
         };
         var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
         System.exit(Math.min(1, Search.run(trial, first, count, 1, out)));
+    }
+
+    private static DrawnMailStory storyOf(World world, String kind) throws Exception {
+        return switch (kind) {
+            case "" -> new DrawnMailStory(world);
+            case "small" -> DrawnMailStory.withSmallBounds(world);
+            case "full" -> DrawnMailStory.withSmallBounds(world).withSmallHosts();
+            default -> throw new IllegalArgumentException("A story is small or full, and not " + kind);
+        };
     }
 
     private static Log.Finding findingOf(AssertionError failure, boolean withHistory) {
@@ -114,6 +122,16 @@ class MailSearchTest {
                     Seeds.of(i),
                     world -> showings.add(
                             DrawnMailStory.withSmallBounds(world).hostile().tell()));
+        assertThat(showings).anyMatch(count -> count > 50);
+    }
+
+    @Test
+    void norDoHostsThatAFewLettersFill() throws Exception {
+        var showings = new ArrayList<Integer>();
+        for (int i = 37; i <= 42; i++)
+            World.run(
+                    Seeds.of(i),
+                    world -> showings.add(storyOf(world, "full").hostile().tell()));
         assertThat(showings).anyMatch(count -> count > 50);
     }
 

@@ -57,6 +57,7 @@ class UpgradeStoriesTest {
         World.resume(
                 left,
                 world -> assertThat(DrawnMailStory.withSmallBounds(world, left)
+                                .withSmallHosts()
                                 .killedInTheUpgrade()
                                 .tell())
                         .isPositive());
