@@ -9,4 +9,9 @@
 
 **Cause.** A floor is one position, and passes no stored letter.
 
-**A cure, not built.** The router could store such a letter again in the present epoch, under its old name.
+**Cures, weighed by reading and not built.**
+
+| cure | what is wrong with it |
+| --- | --- |
+| Store such a letter again in the present epoch, under its old name | A stream's order, its links and its picks all go by position. Its acks, skips and keys would have to move too |
+| Raise only the floor of tombstones, which take most of the room | A successor whose predecessor ended in a resend that was left out knows only by the tombstone that this was acknowledged. It would get a false `gap` |

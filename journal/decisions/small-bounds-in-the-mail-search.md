@@ -21,4 +21,7 @@ The other three need a real disk, a record's real limit, or the socket.
 **Wrong guesses.** Tiny bounds alone showed neither of the first two in the first 400 s of seeds, since few connections last. So each small story now ends with one that asks many questions, and goes through an outage.
 Losing a record at random showed no erased message in 40 stories, since few acks are of a part that is still unread. Half of the losses now take a section's newest record. Both changes were made knowing the bugs, so the table overstates what the search would find of others.
 
-**Not done.** Hosts have their usual bounds, and no small story begins with an earlier release. Under a hundred small seeds have been run.
+**Since.** 500 seeds at ddc8b6ed6 had four failures, all of [readers that outbid each other](../bugs/readers-outbid-each-other.md). Stories can now have hosts with small disks or quotas, and can begin with b664abbb or 4498513b and end with small bounds.
+Fifty that b664abbb began were ended with the usual bounds, and none failed. Four more are kept as tests, with kills, small bounds and small hosts.
+
+**Not done.** Hosts have their usual caches and pages. Only the tests' seeds have been run with small hosts, and no wide search since that cure.
