@@ -9,48 +9,43 @@ Written by `scripts/journal-index`.
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
-- [A reader's first mail can wait 10 s for a silent host](first-mail-waits-for-a-silent-host.md)
-- [A floodfill's records linked an unlisted router's IP address to its destination](floodfill-links-address-and-record.md)
-- [After `/forget`, a message that was read is called lost](forgetting-makes-up-a-loss.md)
-- [A relay with a forwarded port is called unreachable if its NAT changes outgoing ports](forwarded-relay-is-called-unreachable.md)
-- [A long encrypted chat needs free room for its upgrade](full-chat-cannot-be-upgraded.md)
+- [A floodfill whose limit leaves it no room asks its tunnels to leave](floodfill-at-its-limit-sheds-tunnels.md)
+- [Hosts with unequal full disks stay closed after a restart](full-hosts-never-open-again.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
-- [A guard that keeps a router's record can be dialled by it](guard-is-dialled-beside-its-record.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [A busy address that falls behind is kept behind by its senders' retries](hot-addresses-fall-behind.md)
-- [An idle mailbox loses its hosts if all three are replaced within an hour](idle-mailbox-never-learns-its-new-hosts.md)
+- [An idle mailbox loses its hosts if all three are replaced within a minute](idle-mailbox-never-learns-its-new-hosts.md)
 - [A router with no destination never fetches a newer network file](idle-router-never-gets-the-network-file.md)
-- [The upload of a move that is never repeated keeps its token's quota](interrupted-move-keeps-the-quota.md)
-- [A throwaway's keyed request is not answered when it is repeated after its router's restart](keyed-request-is-never-answered.md)
+- [An idle stream now and then brings a thrifty pool's spares back](idle-stream-passes-for-a-conversation.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
-- [A router whose line slowed after its start never gets the time](line-that-slows-never-gets-the-time.md)
+- [A lying mail host can repeat or rename mail while another is silent](liar-beside-a-silent-host.md)
+- [A backlog of over 32,768 records is fetched more than once](long-backlog-is-fetched-twice.md)
 - [Long connections crawl for minutes after a lasting overload](long-connections-crawl-in-overload.md)
 - [A narrow line may refuse every live address of a long list](long-list-on-a-narrow-line.md)
+- [Hosts that have all lost a removal take tips for the journalist who left](lost-disks-forget-a-removal.md)
 - [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
 - [Bursts from several senders to one narrow downlink time out](many-senders-overfill-a-narrow-line.md)
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
-- [A server that has dialled most floodfills is not found](new-server-is-not-found.md)
 - [A new member of a group writes to someone who has left](newcomer-writes-to-a-leaver.md)
 - [An address on the other side of a long partition is `not_found`](not-found-in-a-partition.md)
+- [Hosts that b664abbb has filled with short keyed mail lack the room to read it](old-short-mail-cannot-all-be-read.md)
 - [One unacknowledged message keeps the records of all later mail](one-unread-message-holds-all-floors.md)
 - [A server that a firewall cuts off from most of its cards is `not_found`](online-address-is-called-offline.md)
 - [An unlisted router waits for ten minutes if only its far ends are left](only-far-ends-are-left.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
-- [A paused stream misses its peer's restart, and calls the peer full](paused-stream-misses-a-restart.md)
-- [The web page calls a phone "this computer"](phone-is-called-a-computer.md)
 - [A burst on a very narrow line can still lose an accepted message to its deadline](rare-timeouts-on-the-narrowest-lines.md)
-- [An owner counts as published by acknowledgements for tomorrow's key](ready-by-tomorrows-key.md)
+- [While one host is down, another's reboot closes the group](reboot-beside-a-dead-host.md)
 - [Machines that return with many routers are full, and some restarts miss 45 s](returning-machines-stay-full.md)
-- [A hosting range that returns can find the relays full of spare tunnels](returning-range-finds-no-room.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
 - [A router whose round trips take over 5 s is not back within 45 s of a restart](round-trips-over-five-seconds.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [Under six floods at once, a router fails an honest user's messages and counts dropped cells](siege-fails-the-honest-user.md)
+- [A one-copy mailbox does not notice that its disk has gone back to a snapshot](snapshot-gives-no-warning.md)
 - [Whoever knows a `.b32.i2p` name can make its lookups time out](squatted-name-leads-nowhere.md)
-- [A large database, very many streams or many stuck readers cause stalls](stalls-under-large-loads.md)
+- [A large database or very many streams cause stalls](stalls-under-large-loads.md)
 - [Beside relays that are starved of CPU, builds time out, and one of those relays refuses none](starved-relay-answers-builds-late.md)
 - [An upload to a reader of 500 bytes a second is reset](steady-slow-reader-is-reset.md)
 - [When most relays suddenly become 2 s slower, a few messages time out](sudden-delay-times-out-messages.md)
@@ -58,6 +53,7 @@ Written by `scripts/journal-index`.
 - [A source whose cards may all be far ends has no safe way](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [Two hosts with old disks can have a tip sealed to a journalist who has left](two-old-disks-name-a-removed-journalist.md)
+- [A library's later messages can be shown before one that has failed as `unknown`](unknown-message-is-overtaken.md)
 - [An address whose renewals are lost in an overload is called offline](unrenewed-address-is-not-found.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
@@ -103,6 +99,7 @@ Written by `scripts/journal-index`.
 - [On overloaded lines, some accepted messages never got their turn](accepted-messages-starve-in-queues.md)
 - [An ack of mail that another router had shown was answered, and erased nothing](ack-at-other-router-is-ignored.md)
 - [An ack from beyond a gap erased the resend of a letter that had expired unread](ack-beyond-a-gap-erases-a-resend.md)
+- [An ack beyond a stream's end covers mail that is sent after it](ack-covers-later-mail.md)
 - [An ack erased a repeat whose original had not been pinned](ack-erases-an-unpinned-repeat.md)
 - [An old ack that failed hid its messages from that connection](ack-needs-all-hosts-after-an-upgrade.md)
 - [The ack of a message that had expired or been taken back left its resend to be shown](ack-of-a-gone-copy-leaves-its-resend.md)
@@ -222,6 +219,7 @@ Written by `scripts/journal-index`.
 - [Another user who knew a long SAM ID could send datagrams from it](closed-socket-sends-as-a-session.md)
 - [A popular destination behind narrow relays collapsed with no fault](collapse-on-narrow-gateways.md)
 - [Turning the optimising compiler on could hand the JVM a dead reference](compiler-gets-a-dead-reference.md)
+- [A reader's connection keeps rows for every stream that it was ever shown](connection-remembers-every-stream.md)
 - [The console showed four times the line](console-overstates-the-line.md)
 - [Copied AAC kept its encoder's version](copied-aac-keeps-its-data.md)
 - [Files that a host copied took its room for text](copied-files-take-the-room-for-text.md)
@@ -261,12 +259,14 @@ Written by `scripts/journal-index`.
 - [Cards of dead relays can leave a source only the lowest two as guards](dead-cards-leave-two-guards.md)
 - [A mailbox whose hosts are dead blames congestion, and answers 56 s after a restart](dead-hosts-called-congested.md)
 - [The console blamed the network's size for a dead line](dead-line-blamed-on-size.md)
+- [A wait for a dead peer was put down to our own line](dead-peer-is-blamed-on-the-line.md)
 - [A dead peer with many streams held up the whole router](dead-peer-stalls-the-router.md)
 - [Dead saved guards stopped a router for ten minutes at each start](dead-saved-guards.md)
 - [A dead slot that owed only receipts kept a sender from the live one](dead-slot-blocks-the-live-one.md)
 - [When relays die beside slow ones, more messages fail than before the cure of the collapse](deaths-among-slow-relays-fail-messages.md)
 - [Deleting a mailbox at one router left its drop shut at another](delete-at-old-router-shuts-drop.md)
 - [`delete_mailbox` brought back acknowledged mail](delete-brings-back-acked-mail.md)
+- [`delete_mailbox` can be refused for a reader that has just left](delete-overtakes-a-close.md)
 - [`delete_mailbox` succeeded though another router had stored mail](delete-trusts-a-stale-cache.md)
 - [A deleted clause kept its number](deleted-clause-shifts-numbers.md)
 - [A deleted footnote arrived in a cleaned document](deleted-footnote-arrives.md)
@@ -280,6 +280,7 @@ Written by `scripts/journal-index`.
 - [With no fault, a source was told that the order of their only reply is unknown](deleted-thread-restarts-reply-numbers.md)
 - [Delivered messages stayed in memory](delivered-messages-kept.md)
 - [A reader of a loading mailbox got `in_use` if a later one came and left](departed-reader-keeps-out-an-earlier.md)
+- [An author with a department or an initial was not found in the text](department-hides-a-name-from-the-search.md)
 - [A desk was cut off for good from new hosts or new routers](desk-cut-off.md)
 - [One wrong bit on a desk lost a file or a letter that both hosts had](desk-damage-never-fetched-again.md)
 - [A desk erased any file in its folder whose name began with `desk.db.backup`](desk-erases-own-backups.md)
@@ -303,6 +304,7 @@ Written by `scripts/journal-index`.
 - [A resend to a drop was called safe for 30 days, and keys lasted eight](drop-keys-end-before-their-letters.md)
 - [A drop that full hosts could not open is called deleted, also once they have room](drop-of-full-hosts-is-called-deleted.md)
 - [A message to a drop had its outcome 49 s after its machine woke](drop-outcome-late-after-a-suspend.md)
+- [A drop showed a sender's next message before earlier ones that were stored](drop-reorders-confirmed-mail.md)
 - [A message to a drop was charged with a suspend that had ended](drop-send-fails-after-a-suspend.md)
 - [Anybody with a drop's address could ask when its owner was online](drop-shows-when-its-owner-is-online.md)
 - [After a break, a stream to a drop was confirmed and never shown](drop-stream-is-stuck-after-a-loss.md)
@@ -348,6 +350,7 @@ Written by `scripts/journal-index`.
 - [A backup that failed left a copy of the desk](failed-backup-leaves-draft.md)
 - [One failed check erased the key of a tip that was waiting](failed-check-erases-a-waiting-tips-key.md)
 - [A failed `keys export` left an empty file, which blocked the next try](failed-export-blocks-retry.md)
+- [One keyed message that could not pass failed every later one to its mailbox](failed-keyed-message-blocks-its-drop.md)
 - [Without hard links, one failed sync left a replaced database in free blocks](failed-mark-leaves-old-database.md)
 - [A reply that failed or was killed left files on the hosts that nobody could delete](failed-reply-leaves-its-files.md)
 - [After a salvage had failed, a desk erased an intact letter, and a host wrote on or stayed closed](failed-salvage-spreads-damage.md)
@@ -382,6 +385,7 @@ Written by `scripts/journal-index`.
 - [Acks that were carried out are answered with an error if a later step fails](finished-acks-are-called-failed.md)
 - [`get` saved everything, and then reported a disk error](finished-share-ends-in-a-disk-error.md)
 - [A crowd of clients that started with a new network filled its few guards, and kept them](first-clients-fill-their-guards.md)
+- [A reader's first mail can wait 10 s for a silent host](first-mail-waits-for-a-silent-host.md)
 - [Among few relays, the first message to a restarted destination could fail though it was ready](first-message-meets-the-old-run.md)
 - [A first message was delivered twice if the receiver's time went back and the sender's did not](first-message-twice.md)
 - [Some of a router's destinations got eight tunnels, and others none](first-tunnels-lost-priority.md)
@@ -392,13 +396,16 @@ Written by `scripts/journal-index`.
 - [A flood from many addresses could end streams that pause](flood-ends-paused-streams.md)
 - [A flood of new streams failed other people's first messages](flood-of-new-streams.md)
 - [A flood through a tunnel can spend its endpoint's share at a floodfill](flood-spends-endpoints-share.md)
+- [A floodfill's records linked an unlisted router's IP address to its destination](floodfill-links-address-and-record.md)
 - [Six subnets among fifty set every clock](floodfills-set-every-clock.md)
+- [An editor's backup was sent if its name ended in a letter that is not ASCII](folder-sends-a-hidden-backup.md)
 - [A folder or a ZIP sent the files that its `.hidden` lists](folder-sends-what-dot-hidden-lists.md)
 - [A bot did not answer a follow-up that came through its drop](follow-up-is-erased-unanswered.md)
 - [Forcing a new host past a wrong clock could hide the loss of two disks](forced-host-hides-loss.md)
 - [A made-up invitation hides a live address from the destination that is given it](forged-invitation.md)
 - [A host could make a desk say that a reply was missing](forged-missing-reply.md)
 - [One hostile host could hide from a source what a removed host and another had lost](forged-takeover.md)
+- [After `/forget`, a message that was read is called lost](forgetting-makes-up-a-loss.md)
 - [A forgotten contact stayed in the chat's file](forgotten-contact-stays-in-the-file.md)
 - [`publish` dropped a silent host that the others had forgotten](forgotten-host-dropped.md)
 - [A forced spare folder dropped a hiring or a retention, and nobody was told](fork-drops-retention.md)
@@ -406,9 +413,11 @@ Written by `scripts/journal-index`.
 - [A replaced host that was switched on again brought back a deleted tip](former-host-revives-a-deleted-tip.md)
 - [Chromium tells Google of the pages' forms](forms-are-told-to-google.md)
 - [A floodfill whose line had narrowed dropped forwarded lookups without a word](forwarded-lookups-are-dropped.md)
+- [A relay with a forwarded port was called unreachable if its NAT changed outgoing ports](forwarded-relay-is-called-unreachable.md)
 - [`mail-hosts found` from a backup hid the loss of all mail](found-again-hides-lost-mail.md)
 - [Founding mail hosts in a network that had just started failed, with advice to wait an hour](founding-finds-no-safe-way.md)
 - [A server's dead session kept it out of a full bridge](full-bridge-keeps-a-ghost.md)
+- [A long encrypted chat needs free room for its upgrade](full-chat-cannot-be-upgraded.md)
 - [A chat whose mail had filled its disk could erase nothing](full-chat-cannot-erase-anything.md)
 - [On a full disk, a mailbox could not delete many short messages at once](full-disk-cannot-delete-short-mail.md)
 - [A mailbox that had once filled its disk refused all mail when its keys expired](full-disk-cannot-expire-keys.md)
@@ -425,7 +434,6 @@ Written by `scripts/journal-index`.
 - [A host that was full when a tip was fetched kept it for good](full-host-never-hears-of-a-fetch.md)
 - [A full host vouched for mail that it had no room for](full-host-takes-over.md)
 - [At hosts that mail had filled, the chat showed nothing](full-hosts-jam-the-chat.md)
-- [Hosts with unequal full disks stay closed after a restart](full-hosts-never-open-again.md)
 - [Full hosts refuse all mail, and report no trouble](full-hosts-report-no-trouble.md)
 - [Hosts that could not write could not be read](full-hosts-unread.md)
 - [A peer list that was dated in the future never expired](future-peer-list.md)
@@ -438,6 +446,7 @@ Written by `scripts/journal-index`.
 - [A grey JPEG kept its colour profile](grey-jpeg-keeps-its-profile.md)
 - [A grey scan with an RGB profile arrived garbled](grey-scan-arrives-garbled.md)
 - [A flood's heavy streams outlived honest ones that had grown a little](growth-ends-light-streams.md)
+- [A guard that kept a router's record could be dialled by it](guard-is-dialled-beside-its-record.md)
 - [Two failures a day apart unseated a guard](guard-unseated-by-two-failures.md)
 - [A command that started with its network could call nobody for twelve minutes](guards-of-a-forming-network.md)
 - [A folder that had adopted under an earlier program still removed the wrong host](guessed-numbers-outlast-upgrade.md)
@@ -453,6 +462,7 @@ Written by `scripts/journal-index`.
 - [An unfinished file was a new message in every run](half-expired-file-is-new-at-every-start.md)
 - [A file whose start had expired kept the mail behind it at the hosts](half-expired-file-jams-the-drop.md)
 - [Mail that full hosts kept from a refused move can come again at another router](half-moved-mail-comes-again.md)
+- [A mailbox's handler was given one sender's messages out of order](handler-gets-later-messages-first.md)
 - [Handshakes had bounds for each destination, and none for the router](handshake-memory.md)
 - [An application that died under back-pressure kept its name](hang-up-under-back-pressure.md)
 - [A source is told that nothing is stored while the hosts keep their tip](held-tip-called-gone.md)
@@ -491,16 +501,19 @@ Written by `scripts/journal-index`.
 - [An interrupt left copies of deleted records in a journal](interrupt-stops-erasure.md)
 - [An interrupted `close` freed the folder while the embedded router still ran](interrupted-close-leaves-the-router-running.md)
 - [A move that was resumed lost keyed mail to its resends](interrupted-move-erases-unacked-mail.md)
+- [The upload of a move that is never repeated keeps its token's quota](interrupted-move-keeps-the-quota.md)
 - [A client with only IPv6 was ready, and could not send](ipv6-client-false-ready.md)
 - [Of two recordings that were joined end to end, the second kept its tags or lost its sharpness](joined-recordings-change.md)
 - [Deleted rows stayed on the disk if the database was a symbolic link](journal-of-a-linked-file.md)
 - [A damaged JPEG 2000 picture held the cleaner](jpeg-2000-holds-the-cleaner.md)
 - [The slots' judge failed a lookup that had joined an earlier search](judge-forgets-a-shared-search.md)
 - [One junk letter stopped every desk for minutes](junk-stalls-desks.md)
+- [With `--keep-names`, an archive was not searched for a removed name](kept-names-switch-off-the-name-search.md)
 - [A kept reply was dropped in silence](kept-reply-dropped.md)
 - [A kept reply was sent after a colleague who could open it had been removed](kept-reply-for-removed-colleague.md)
 - [A key that came both by address and by drop lasted only eight days](key-through-drop-lasts-eight-days.md)
 - [A PDF whose link has two borders can lose a cover when it is cleaned](key-with-two-values-loses-a-cover.md)
+- [A throwaway's keyed request is not answered when it is repeated after its router's restart](keyed-request-is-never-answered.md)
 - [A throwaway's keyed resend was stored twice after its router restarted](keyed-resend-is-stored-twice.md)
 - [`keys delete` promised to keep mail, and lost what hosts had](keys-delete-loses-hosted-mail.md)
 - [`keys delete` zeroed linked copies of the key](keys-delete-zeroes-links.md)
@@ -551,12 +564,15 @@ Written by `scripts/journal-index`.
 - [A hostile host, a silent one and an old ack can lose a keyed message that was sent twice](liar-splits-an-election.md)
 - [One hostile host can have a `stored` message made void](liar-voids-stored-mail.md)
 - [The libraries published a mailbox that was to be reached only by its drop](libraries-publish-a-drop-only-mailbox.md)
+- [A message that was sent once was shown twice, by the library's own resend](library-resend-is-shown-twice.md)
 - [Tunnels were replaced just as our own line came back](line-returns-tunnels-replaced.md)
+- [A router whose line slowed after its start never got the time](line-that-slows-never-gets-the-time.md)
 - [A router whose round trips took over 2.4 s could not join](line-too-slow-to-join.md)
 - [A folder that was shared through a link was sent under its real name](linked-folder-gives-its-real-name.md)
 - [A sum that used a name for another file's cell arrived as #NAME?](linked-name-becomes-an-error.md)
 - [`listen --mailbox` said that a sender would get no receipt, who had one](listen-misreports-refused-ack.md)
 - [A live drop is called `not_found` on the word of an empty host](live-drop-called-not-found.md)
+- [A full table evicted links that had tunnels' datagrams on them](loaded-link-is-evicted.md)
 - [Honest applications, within every limit, exhausted the router's heap](local-buffers.md)
 - [Without a UTF-8 locale, texts were destroyed and passphrases lost their secret](locale.md)
 - [`localhost` meant only 127.0.0.1, and SAM refused good clients](localhost-was-only-ipv4.md)
@@ -613,7 +629,9 @@ Written by `scripts/journal-index`.
 - [Mail that was moved to hosts could be shown after later mail](moved-mail-shown-last.md)
 - [A connected reader that does not publish is not shown old mail that another router moves](moved-mail-unseen-by-connected-reader.md)
 - [After a move, an acknowledged message can come again with no text](moved-message-comes-again-empty.md)
+- [A removed name was not found in a table from Russian Excel](name-search-misses-other-code-pages.md)
 - [The search for names missed addresses and shares](name-search-misses-urls-and-shares.md)
+- [A PDF's author stayed on its page, and a surname anywhere, without a question](name-stays-on-a-pdfs-page.md)
 - [On a line of 128 kbit/s, downloads that run together are reset](narrow-line-resets-parallel-downloads.md)
 - [A relay that has not measured its line accepted more tunnels than it carries](narrow-relays-accept-too-many-tunnels.md)
 - [Sources were refused for no good reason, and a desk for good](needless-refusals.md)
@@ -625,6 +643,7 @@ Written by `scripts/journal-index`.
 - [A host's new machine stopped waiting after 20 s, though its peer still called the old one](new-machine-catches-up-unread.md)
 - [The steps for a host's new machine gave up the last copy](new-machine-gives-up-last-copy.md)
 - [Programs that could no longer talk to each other had the same version](new-messages-old-version.md)
+- [A server that had dialled most floodfills was not found](new-server-is-not-found.md)
 - [A short message timed out while newer streams to the same peer passed it](new-streams-starve-older.md)
 - [A thread that a newcomer deletes keeps its earlier letters on the hosts](newcomer-cannot-erase-earlier-letters.md)
 - [A newcomer's desk ended the daily notice for tips that it could not open](newcomer-silences-the-notice.md)
@@ -633,6 +652,7 @@ Written by `scripts/journal-index`.
 - [A sender was sent to a dead run, though a floodfill had answered with the new one](newer-record-thrown-away.md)
 - [The newest reply was shown before older ones](newest-reply-shown-first.md)
 - [The newsroom's guide had its hosts set the package's network file aside](newsroom-guide-drops-the-network-file.md)
+- [A newsroom host that was full, or whose disk had stalled, was not in trouble](newsroom-host-hides-a-full-or-stalled-disk.md)
 - [Nine of 20,000 stories of hosted mail failed, one by a loss](nine-mail-stories-fail.md)
 - [A router that found no majority for the time waited an hour](no-majority-for-an-hour.md)
 - [A message got no outcome if its mailbox's `open` failed](no-outcome-after-failed-open.md)
@@ -685,6 +705,7 @@ Written by `scripts/journal-index`.
 - [New checks held back or questioned four harmless kinds of file](ordinary-files-now-refused.md)
 - [Ordinary scans were held back for a harmless complaint](ordinary-scan-is-held-back.md)
 - [A picture in the unseen branch of a Word field appeared in the copy](other-branch-shows-its-picture.md)
+- [What only an ousted twin had confirmed was lost with it](ousted-twin-keeps-confirmed-mail.md)
 - [Among slow relays, a hidden router's own outages can draw more guards](outage-among-slow-relays-draws-guards.md)
 - [After an outage of over ten minutes, an open desk called nobody for ten more](outage-stops-a-desks-calls.md)
 - [Each outage showed an unlisted router to two more relays](outages-add-up.md)
@@ -711,9 +732,13 @@ Written by `scripts/journal-index`.
 - [A paste that chose a recipient in its second line went to the last choice](paste-goes-to-the-last-choice.md)
 - [Input as people paste and save it was refused, without the cause](pasted-input-refused.md)
 - [The link that a newsroom publishes was refused as an invitation](pasted-link-is-refused.md)
+- [A newsroom host that had been paused kept old warnings, and stopped its upkeep](paused-host-stops-its-upkeep.md)
 - [A reader that paused lost the end of its answer](paused-reader-loses-the-end.md)
+- [A paused stream misses its peer's restart, and calls the peer full](paused-stream-misses-a-restart.md)
 - [A cleaned PDF could show a name that its source had covered](pdf-drawn-as-it-prints.md)
 - [A PDF form's ticked box arrived blank, and its password in the clear](pdf-form-loses-its-ticks.md)
+- [A name on a PDF's page was missed if it was turned, spaced out or in a form's field](pdf-search-misses-turned-and-filled-text.md)
+- [The web page calls a phone "this computer"](phone-is-called-a-computer.md)
 - [A phone's photograph arrived on its side](photograph-arrives-on-its-side.md)
 - [A photographed page was enlarged eight times](photographed-page-swells.md)
 - [A source could send their phrase as a message, unwarned](phrase-is-sent-as-a-message.md)
@@ -723,6 +748,7 @@ Written by `scripts/journal-index`.
 - [A ping could take almost two minutes](ping-outlasts-a-minute.md)
 - [One address can stop a floodfill's answers with pings](pings-stop-a-floodfills-answers.md)
 - [While a host was silent, a resend took the place of a letter that had been shown](pinned-letter-counts-as-gone.md)
+- [Hundreds of photographs kept a name from being searched for](places-crowd-out-a-name.md)
 - [A flood could end some streams before they could pay](places-taken-without-notice.md)
 - [A cleaned page split a figure, and ordinary pages were held back](plain-pages-are-refused-or-changed.md)
 - [A PNG with a negative length kept its cleaner busy for half an hour](png-chunk-of-no-bytes.md)
@@ -746,7 +772,9 @@ Written by `scripts/journal-index`.
 - [A server that was found reachable again did not register again](reachable-again-but-unlisted.md)
 - [A message that had been read stayed "stored"](read-message-is-never-received.md)
 - [A reader that connected during a restore made a mailbox lose confirmed mail](reader-spoils-a-restore.md)
+- [Readers at several routers keep each other from keyed mail](readers-outbid-each-other.md)
 - [Reading short keyed mail uses up the room that full hosts have kept for it](reading-fills-the-full-hosts.md)
+- [An owner counted as published by acknowledgements for tomorrow's key](ready-by-tomorrows-key.md)
 - [On real processes an outage's p99 was ten times the floor](real-outage-is-slow.md)
 - [A receipt could precede the erasure that it stands for](receipt-before-erasure.md)
 - [A message that a block had discarded was called received](received-though-discarded.md)
@@ -792,15 +820,18 @@ Written by `scripts/journal-index`.
 - [A thread does not show where a removed journalist's reply was](removed-reply-leaves-no-gap.md)
 - [A deleted row's name stayed in a filter, a rule, a pivot table or a chart](removed-row-leaves-its-name.md)
 - [After a renewal, earlier programs said that someone may be posing as the newsroom](renewal-taken-for-forgery.md)
+- [A library went on under a new address when its router had lost its disk](reopened-library-takes-another-address.md)
 - [A desk could not always tell a repeated tip from one that was meant twice](repeat-cannot-be-told.md)
 - [An ack that is sent again after a restart can erase another router's stream with the same label](repeated-ack-erases-twins-mail.md)
 - [A repeated click erased a second reply](repeated-click-erases-a-second-reply.md)
 - [With a full quota, an old list of members that came again removed a member for good](repeated-list-removes-a-member.md)
 - [A repeated `mail-hosts replace` forgets the first key, which still works](repeated-replace-hides-a-live-key.md)
+- [A repeated keyed request erased an answer that no program had been given](repeated-request-erases-the-first-answer.md)
 - [An uplink that stalls again and again still draws new guards](repeated-stalls-draw-guards.md)
 - [Replacing a mail host could stop a tenant's router](replacement-crashes-tenants-router.md)
 - [A replayed link initiation delivered frames twice](replayed-refused-zero-rtt.md)
 - [While one host was down, a reply with a file kept all replies from being deleted](replies-cannot-be-deleted-while-a-host-is-down.md)
+- [A reply to a request's answer failed, unless the asker was a mailbox](reply-after-request-fails.md)
 - [A reply did not always bear its request's id](reply-changes-the-id.md)
 - [`tip replies --to` saved two files under one name](reply-files-share-a-name.md)
 - [A reply took the number of a colleague's confirmed one, though two hosts answered by then](reply-is-numbered-on-one-hosts-word.md)
@@ -816,6 +847,7 @@ Written by `scripts/journal-index`.
 - [A reset could cross a byte stream as a clean end](reset-as-clean-end.md)
 - [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
 - [After a restart, a resend of unread mail filled the mailbox](restart-and-resend-fill-the-mailbox.md)
+- [While one host was down, a restart of another's router closed the group](restart-beside-a-dead-host.md)
 - [A hidden router could draw a new guard as it restarted, though all four of its own answered](restart-draws-a-guard.md)
 - [A client that restarts gets no long answers, while those for its earlier run are stuck](restarted-client-gets-no-answers.md)
 - [A restore into the old folder was corrupted by the old journal](restore-beside-a-journal.md)
@@ -827,6 +859,7 @@ Written by `scripts/journal-index`.
 - [A desk that came back while a host was down let the hosts erase a colleague's unread tip](returning-desk-releases-colleagues-tip.md)
 - [A host that had missed a removal erased a waiting tip's files](returning-host-erases-waiting-files.md)
 - [A host that came back full of acknowledged mail never caught up](returning-host-never-catches-up.md)
+- [A hosting range that returns can find the relays full of spare tunnels](returning-range-finds-no-room.md)
 - [A revoked reader kept three ways into a private site](revocation-leaves-ways-in.md)
 - [Under a revoked token, a keyed backlog could not be acknowledged](revoked-backlog-cannot-be-emptied.md)
 - [A revoked token's drop could not be acknowledged to its end](revoked-drop-cannot-be-acked.md)
@@ -841,6 +874,7 @@ Written by `scripts/journal-index`.
 - [Salvage kept nothing of an earlier release's mail file](salvage-empties-old-mailbox.md)
 - [After a salvage, the next floor takes the gap away](salvage-gap-goes-with-the-next-floor.md)
 - [A host that found damage after a crash kept a batch that may have been late](salvage-keeps-a-late-batch.md)
+- [A restored or salvaged file calls acknowledged mail lost](salvage-makes-up-a-gap.md)
 - [A salvage took what a sender had put in an index for rows](salvage-reads-forged-rows.md)
 - [An old mail file with a damaged schema was taken for a later version's](salvage-refuses-damaged-schema.md)
 - [After a salvage, acknowledged messages come again as empty ones](salvage-shows-empty-messages.md)
@@ -896,6 +930,7 @@ Written by `scripts/journal-index`.
 - [A cleaned workbook showed other values than its original](sheet-is-computed-again.md)
 - [With a short list, a source dialled a card that had a second role](short-card-list.md)
 - [Questions for short ids could keep a router on a wide line hashing](short-ids-cost-the-answerer.md)
+- [With one host down and one restarted, a request could give up too early](short-wait-for-a-host-that-learns-the-view.md)
 - [A new network's destinations lacked tunnels for minutes after there was room](shortage-outlasts-formation.md)
 - [On a congested network, a router reset visits through SOCKS and SAM](shorter-frame-resets-visit.md)
 - [After the retention was shortened, a newcomer's desk let the hosts erase an unread tip](shorter-retention-releases-unread-tip.md)
@@ -993,6 +1028,8 @@ Written by `scripts/journal-index`.
 - [The start of a surge could delay conversations](surge-onset-delays.md)
 - [A surge made a destination refuse its ordinary messages](surge-refuses-ordinary-streams.md)
 - [A surge stalled conversations](surge-stalls-conversations.md)
+- [The search took the wrong word for a surname, and missed near spellings](surname-is-the-wrong-word.md)
+- [A question about a surname was asked again for ever](surname-question-never-ends.md)
 - [After a suspend, outcomes came late and messages were handed over late](suspend-and-outcomes.md)
 - [Warnings of a stolen desk, and of tips that could not be opened, were swallowed](swallowed-warnings.md)
 - [Gateways that swallowed datagrams kept their tunnels for a minute](swallowing-gateways.md)
@@ -1012,6 +1049,7 @@ Written by `scripts/journal-index`.
 - [`send` exited with 0 and sent nothing if its text began with -h](text-taken-for-help.md)
 - [Stolen keys in a free slot raise no alarm, for any address](thief-in-a-free-slot.md)
 - [A cleaned PDF could show small print that a link's thin border covered](thin-link-border-covers-a-name.md)
+- [Three tests passed only on their own draws](three-checks-passed-by-their-draws.md)
 - [Three ways to lose confirmed mail were known only from reading](three-losses-by-reading.md)
 - [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](time-lost-with-few-floodfills.md)
 - [A tip from a visit that had missed a host hid the loss of an earlier one, though that host was back](tip-after-a-partial-reading-hides-loss.md)
@@ -1032,6 +1070,7 @@ Written by `scripts/journal-index`.
 - [Two routers each erased the other's copy of a message](twins-erase-each-others-copy.md)
 - [An ack erased another router's stream with the same label](twins-labels-collide.md)
 - [Of two `newsroom` commands at once, one undid the other's removal](two-commands-undo-a-removal.md)
+- [Two disks that lacked a waiting tip had the third erase it](two-disks-outvote-an-unfetched-tip.md)
 - [Two guards whose builds all failed kept a source from drawing a third](two-failing-guards-stop-a-source.md)
 - [With two mail hosts gone for good, the hints went in a circle](two-gone-mail-hosts-cannot-be-replaced.md)
 - [The two quickest peers could confirm a wrong time](two-peers-confirm-a-wrong-time.md)
@@ -1044,7 +1083,6 @@ Written by `scripts/journal-index`.
 - [A personal router said "not found" without asking its cards](unasked-cards-false-denial.md)
 - [A tip without a receipt was shown after the next one](unconfirmed-tip-shown-last.md)
 - [Strangers captured a router whose bootstrap peers were silent](uninvited-peers.md)
-- [A library's later messages were shown before one that had failed as `unknown`](unknown-message-is-overtaken.md)
 - [An unlisted router's address could be called offline while it was online](unlisted-address-is-not-found.md)
 - [A desk that an earlier version made, and never opened, warns falsely of lost mail](unopened-desk-warns-after-upgrade.md)
 - [A keyed message that was shown while the hosts were full could come again after its ack](unpinned-copy-comes-again.md)
@@ -1065,6 +1103,7 @@ Written by `scripts/journal-index`.
 - [The upgrade of a full mail file uses up the room for acks](upgrade-eats-the-room-for-acks.md)
 - [No plan upgraded a released newsroom under kills](upgrade-had-no-plan.md)
 - [The upgrade uses up the reserve of full hosts, and the mailbox never opens](upgrade-locks-mail-on-full-hosts.md)
+- [After an upgrade, a chat called a message lost that it had fetched](upgraded-chat-makes-up-a-loss.md)
 - [An upgraded desk never opened a tip that was too new for it before](upgraded-desk-never-opens-a-newer-tip.md)
 - [A tip that was sent again arrived twice if its upload was only on a silent host](upload-on-silent-host-doubles.md)
 - [Uploads of several applications on one line all time out](uploads-of-several-applications-all-time-out.md)

@@ -119,11 +119,12 @@ Written by `scripts/journal-index`.
 - [The first paths of a new network](provisional-paths.md)
 - [Quiet links, quick acks and a smaller heap](quiet-links-and-quick-acks.md)
 - [Rebuild storms](rebuild-storms.md)
-- [A floodfill keeps records or unlisted routers' addresses: begun, and not yet in use](records-or-addresses.md)
+- [A floodfill keeps records or unlisted routers' addresses](records-or-addresses.md)
 - [A relay and a client are assembled apart](relay-and-client.md)
 - [Roles: one rule for small networks](relay-roles.md)
 - [Promise 4 by addition](restart-budget.md)
 - [Resting on full cores](resting-on-full-cores.md)
+- [Resuming a run](resuming-a-run.md)
 - [Room for records and tunnels, with no operator's help](room-by-default.md)
 - [Room for the streams of a crowd](room-for-crowds.md)
 - [Room for the tunnels that are needed](room-for-tunnels.md)
@@ -133,7 +134,7 @@ Written by `scripts/journal-index`.
 - [`share` and `get`: files from one person to another](share-and-get.md)
 - [Short names, and a secure context for sites](short-names.md)
 - [Backups that a bootstrap peer signs](signed-peer-lists.md)
-- [No lookup gives a verdict: built, and not yet in use](silence-proves-nothing.md)
+- [No lookup gives a verdict](silence-proves-nothing.md)
 - [A stand-in for the cryptography in large simulations](sim-stand-in-crypto.md)
 - [Running one simulation on many threads](sim-windows.md)
 - [Devices that sleep](sleeping-devices.md)
