@@ -32,7 +32,6 @@ Written by `scripts/journal-index`.
 - [An address on the other side of a long partition is `not_found`](not-found-in-a-partition.md)
 - [Hosts that b664abbb has filled with short keyed mail lack the room to read it](old-short-mail-cannot-all-be-read.md)
 - [One unacknowledged message keeps the records of all later mail](one-unread-message-holds-all-floors.md)
-- [A server that a firewall cuts off from most of its cards is `not_found`](online-address-is-called-offline.md)
 - [An unlisted router waits for ten minutes if only its far ends are left](only-far-ends-are-left.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A burst on a very narrow line can still lose an accepted message to its deadline](rare-timeouts-on-the-narrowest-lines.md)
@@ -664,6 +663,7 @@ Written by `scripts/journal-index`.
 - [One peer's notices stopped the proof of work for all others](notices-starve-other-work.md)
 - [The comparison with LibreOffice failed on a busy machine](office-check-counts-pages-too-early.md)
 - [An Office file from the web page arrived as a ZIP](office-file-arrives-as-zip.md)
+- [Long messages to offline addresses held up those to online ones](offline-addresses-block-live-ones.md)
 - [Writing to thousands of offline addresses failed the messages to online ones](offline-addresses-starve-live-ones.md)
 - [An old ack erased a later stream with its label, at the router where that was opened](old-ack-names-a-reused-label.md)
 - [An old disk can bring back a deleted tip after its date](old-disk-revives-an-expired-tip.md)
@@ -695,6 +695,7 @@ Written by `scripts/journal-index`.
 - [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
 - [One subnet could use up a router's signature checks](one-subnet-spends-all-checks.md)
 - [One wrong bit locked a whole desk, and a damaged backup was accepted](one-wrong-bit.md)
+- [A server that a firewall cut off from most of its cards was `not_found`](online-address-is-called-offline.md)
 - [Three more ways in which an address that was online was `not_found`](online-address-is-not-found.md)
 - [An only host was believed after 90 s, whatever its disk](only-host-believed.md)
 - [A newsroom with one host stays closed after a restart, until someone runs `publish`](only-host-waits-for-a-person.md)

@@ -29,3 +29,5 @@ A run of six minutes the day before was clean too.
 **The count came back** at b4609645, seed 741014, on five cores that were 68% busy: 19,040 cells, while all 600 messages and 120 visits succeeded. The counter was read every 5 s this time.
 It rose only twice, by 234 and by 18,806. Both times `sum` was opening its 16,200 links, and the relay evicted over 4,000 in those 5 s. `Relay.countLossesOn` counts all that an evicted link held, and all that waited for it.
 The honest user had sent under 600 kB in all, so nearly all of those cells were the attacker's own. Whether any was honest is not known, since the counter does not say whose a cell was. The first run's failed messages are still untraced.
+
+**Since then** [a link that has tunnels' datagrams on it is evicted only as a last resort](loaded-link-is-evicted.md), which is the likely source of the count. The siege has not been run again.
