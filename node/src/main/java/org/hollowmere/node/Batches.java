@@ -74,6 +74,7 @@ final class Batches {
     void flush() {
         if (longWaiting > 1) sendRuns();
         else sendEach();
+        for (int index = 0; index < waiting; index++) out.forgetAddress(index);
         waiting = 0;
         longWaiting = 0;
     }

@@ -206,6 +206,14 @@ final class MmsghdrArray {
         return true;
     }
 
+    /** A slot that only a burst reaches would otherwise keep a neighbour's address for good, against promise 2. */
+    void forgetAddress(int index) {
+        for (int word = 0; word < 3; word++) {
+            recipients[3 * index + word] = 0;
+            memory.put(slot(index) + NAME + word * Long.BYTES, 0);
+        }
+    }
+
     Endpoint sender(int index) {
         int name = slot(index) + NAME;
         long portAndAddress = Long.reverseBytes(memory.get(name));
@@ -228,6 +236,7 @@ final class MmsghdrArray {
         bytesLeft = (int) memory.get(header + RECEIVED);
         segment = bytesLeft;
         lastSender = sender(index);
+        forgetAddress(index);
         Endpoint dialled = null;
         int at = slot + CONTROLS;
         long end = at + memory.get(header + CONTROL_LENGTH);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -49,6 +50,29 @@ class UdpSocketTest {
             exchange(plain, endpoint(plain, peer), batching, endpoint(batching, peer));
             assertThat(batching.unsent()).isZero();
         }
+    }
+
+    @Test
+    void aBatchKeepsNoAddress() throws Exception {
+        try (UdpSocket plain = bind("127.0.0.1");
+                UdpSocket batching = bind("127.0.0.1")) {
+            assertThat(batching.startBatching()).isTrue();
+            exchange(batching, endpoint(batching, "127.0.0.1"), plain, endpoint(plain, "127.0.0.1"));
+            exchange(plain, endpoint(plain, "127.0.0.1"), batching, endpoint(batching, "127.0.0.1"));
+
+            for (String direction : List.of("in", "out")) {
+                var array = (MmsghdrArray) field(field(batching, "batches"), direction);
+                assertThat((long[]) field(array, "recipients")).containsOnly(0);
+                for (int index = 0; index < array.count(); index++)
+                    assertThat(array.sender(index)).isEqualTo(Endpoint.ipv4(0, 0));
+            }
+        }
+    }
+
+    private static Object field(Object of, String name) throws ReflectiveOperationException {
+        Field field = of.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(of);
     }
 
     @Test

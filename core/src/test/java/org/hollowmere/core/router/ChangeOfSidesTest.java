@@ -9,6 +9,8 @@ import org.hollowmere.core.tunnel.relay.Relay;
 import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A floodfill that changes sides keeps nothing of the other, in any table. */
 @Tag("slow")
@@ -52,6 +54,28 @@ class ChangeOfSidesTest {
 
         assertThat(HeapSearch.find(lowestKeeper.router(), BlindedKey.class::isInstance))
                 .isEmpty();
+    }
+
+    /** The stand-ins erase their records as soon as the keepers are back, so owners and readers must learn of that soon. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 27, 34, 41})
+    void anUnlistedRouterSoonLearnsThatTheKeepersAreBack(int afterSeconds) {
+        server.becomeHiddenServer();
+        server.host();
+        network.run(60_000);
+        List<Machine> keepers = network.keepers();
+        keepers.forEach(keeper -> network.evict(keeper.endpoint));
+        network.runUntil(() -> server.netDb().knownFloodfills() == 8);
+        network.run(afterSeconds * 1_000L);
+
+        for (Machine keeper : keepers) {
+            keeper.restart();
+            network.settle(keeper.endpoint, keeper);
+        }
+        network.runUntil(() -> lowestFirst.get(7).netDb().knownFloodfills() == 12);
+        network.run(7_000);
+
+        assertThat(server.netDb().knownFloodfills()).isEqualTo(12);
     }
 
     private Set<String> addressesIn(Machine floodfill) throws IllegalAccessException {

@@ -34,6 +34,11 @@ public final class MembershipGossip {
     /** For a floodfill always, and for any router after a failure. */
     private static final long ALERT_INTERVAL_MILLIS = 4_000;
 
+    /**
+     * How long an unlisted router stays alert after a small table has shrunk. The dead may return, and those that kept records in
+     * their stead then erase them at once. A refusal must not be what hurries it, or a floodfill could tie a key to its router.
+     */
+    private static final long ALERT_AFTER_LOSS_MILLIS = 60_000;
     /** A relay list is ten times the size of the rest of an exchange, so a stable router seldom fetches any. */
     private static final long LIST_INTERVAL_MILLIS = 90_000;
 
@@ -80,6 +85,8 @@ public final class MembershipGossip {
     private final TokenBucket suspicions;
     private final long startedAt;
     private long interval = MIN_INTERVAL_MILLIS;
+    private long alertUntil = Long.MIN_VALUE;
+    private int tableSize;
     private int silentRounds;
     private long roundAt = Long.MIN_VALUE;
     private long listAskedAt;
@@ -182,7 +189,7 @@ public final class MembershipGossip {
         if (relays.candidates().isEmpty()) {
             return Math.clamp((env.now() - startedAt) / 10, MIN_INTERVAL_MILLIS, ALERT_INTERVAL_MILLIS);
         }
-        boolean needed = localInfo.mayBePromoted() && lacksFloodfills();
+        boolean needed = env.now() < alertUntil || (localInfo.mayBePromoted() && lacksFloodfills());
         return localInfo.isFloodfill() || needed ? ALERT_INTERVAL_MILLIS : MAX_INTERVAL_MILLIS;
     }
 
@@ -292,7 +299,13 @@ public final class MembershipGossip {
     /** In a small network any change of floodfills changes the relays' registrars, so all lists are fetched again. */
     private void onTableChanged() {
         relays.onTableChanged();
+        boolean shrank = table.size() < tableSize;
+        tableSize = table.size();
         if (!table.isSmall() || !judge.isCaughtUp()) return;
+        if (shrank && localInfo.isClient()) {
+            alertUntil = env.now() + ALERT_AFTER_LOSS_MILLIS;
+            next.noLaterThan(env.now() + ALERT_INTERVAL_MILLIS);
+        }
         afterChange.noLaterThan(env.now());
         refreshListsSoon();
     }
