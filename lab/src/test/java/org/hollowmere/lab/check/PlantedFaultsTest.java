@@ -268,7 +268,7 @@ class PlantedFaultsTest {
                 NO_ROLES,
                 ANY_PATH_STAYS,
                 alwaysSays("tunnel.client.TunnelPool#mayBeGateway", true),
-                alwaysSays("netdb.client.TunnelRpcClient#isPassedOver", false),
+                alwaysSays("netdb.membership.relays.RelaySample#keepsRecords", false),
                 alwaysSays("tunnel.client.PathConflicts#isShown", false));
         Table linked = History.open(out).network().of(Kind.LINKED);
         assertThat(report(out).at("/violations/linkage").asInt()).isEqualTo(linked.size());
