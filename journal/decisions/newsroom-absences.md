@@ -9,5 +9,6 @@ It is a switch, so that the seeds in tests and in this journal keep their storie
 
 **Left to do.**
 
+- Seed 8673 fails `RECOVERY`: a source is still told that the order of two replies is not known. The first was on one host only when a colleague wrote the second, so by reading the warning is true, and the judge should excuse it. That is not proved, and it has no test. The batch of 100 from 8601 was stopped before its end.
 - The search was not run with the cures taken out, so it is not known to find those two bugs.
 - `./check` runs no batch with absences.

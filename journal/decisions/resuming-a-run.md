@@ -57,6 +57,7 @@ The machine itself can give that proof, as long as it has not rebooted: a lock s
 | `RuntimeDirectory` under systemd | The unit's `RemoveIPC` empties `/dev/shm` at each stop |
 
 The first version had a bug, which the store's search found at its 44th seed. A host that a twin had ousted went on saving its view, and its next process resumed the twin's run.
+After that, 900 new seeds from 870001 broke no rule.
 
 ## Not built: an orderly reboot
 
