@@ -112,6 +112,36 @@ class RouterLoopTest {
         }
     }
 
+    /** A link takes the shortest transit that it has seen for that of an empty path. */
+    @Test
+    void aPacketThatComesDuringALongTurnIsNotReadBeforeItWasSent() throws Exception {
+        UdpSocket socket = UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        int backlog = 2 * MmsghdrArray.COUNT;
+        var read = new AtomicInteger();
+        var sentAt = new CompletableFuture<Long>();
+        var readAt = new CompletableFuture<Long>();
+        var loop = new CompletableFuture<RouterLoop>();
+        var began = new CompletableFuture<Boolean>();
+        loop.complete(newLoop(socket, socket.address(), Long.MAX_VALUE, (_, _, _) -> {
+            began.complete(true);
+            sentAt.join();
+            if (read.incrementAndGet() > backlog) readAt.complete(loop.join().now());
+        }));
+        try (var stranger = DatagramChannel.open()) {
+            for (int i = 0; i < backlog; i++) stranger.send(ByteBuffer.allocate(1), socket.address());
+            loop.join().start();
+            began.get();
+            Thread.sleep(100);
+            long time = Deadline.monotonicClock();
+            stranger.send(ByteBuffer.allocate(1), socket.address());
+            sentAt.complete(time);
+
+            assertThat(readAt.get()).isGreaterThan(time - 10);
+        } finally {
+            loop.join().stop();
+        }
+    }
+
     /** Neither callback would come, and the job's caller would wait for good in a process that looks well. */
     @Test
     void anErrorOnAWorkerEndsTheLoop() throws Exception {
