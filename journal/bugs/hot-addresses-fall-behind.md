@@ -5,17 +5,19 @@
     Test: OverloadedAddressTest
     Found by: a model running 40,000 real routers, at 2f4e8818, and one simulating a crowd of first contacts, at b4609645
 
-**Mended in part** by [granting turns to a crowd](../decisions/granting-turns-to-a-crowd.md). In simulation the address keeps its tunnels, confirms what its thread can take, refuses the rest, and is calm soon after the thread is free again.
-It stays open for two reasons. If the thread becomes many times slower at once, what its streams have accepted before they hear of it is more than it can do in 45 s, and some of that times out. At ten times its capacity it then confirms only a fifth of what it could, and promise 5 breaks. And on real processes it is not cured.
+**Mended up to twice its capacity** by [granting turns to a crowd](../decisions/granting-turns-to-a-crowd.md), by [making its callers share them](../decisions/callers-share-their-turns.md), and by [a cure in the router's loop](long-turn-invents-a-queue.md). Those entries have the real runs, and why they differed from simulated ones.
 
-The same squeeze was run three times side by side, at 4e819863, on eight cores each, which reached 97% busy. Each run offered 247,825 messages. The figures of b664abbb are from earlier runs, and were not taken in turn with these.
+It stays open for a thread that becomes many times slower at once. What its streams have accepted before they hear of that is more than it can do in 45 s. In simulation, at five times its capacity 121 of 145,153 messages time out, and it confirms 54% of what it could.
+At ten times 3,037 do, it confirms 18%, it loses four tunnels, and promise 5 breaks.
+
+With grants alone, the real squeeze was run three times side by side, at 4e819863, on eight cores each, which reached 97% busy. Each run offered 247,825 messages. The figures of b664abbb are from earlier runs, and were not taken in turn with these.
 
 | | failed | timed out | tunnels lost | offered 40 to 60 s afterwards: failed or over 5 s |
 | --- | --- | --- | --- | --- |
 | b664abbb, five runs | 6,579 to 58,478 | 2,417 to 12,500 | 5 to 44 | |
 | with grants | 19,565; 15,532; 13,101 | 2,590; 1,279; 2,031 | 0; 0; 2 | 47%; 56%; 21% |
 
-So it keeps its tunnels, but no gain in failures is proved, and a prototype had had at most 236 timeouts. Why the real address differs from the simulated one has not been traced.
+So it keeps its tunnels, but no gain in failures is proved, and a prototype had had at most 236 timeouts.
 The storm of 1,000 real routers still passes at that commit: on seeds 9851 and 9852 nothing failed, the worst ten seconds had a p99 of 2.8 and 2.7 s, and the slowest restarts took 8.1 and 9.6 s.
 
 What follows is of the code before it.

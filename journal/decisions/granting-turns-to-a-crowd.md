@@ -2,6 +2,8 @@
 
 2027-01-10. All figures are simulated, each from one run, unless they are marked otherwise.
 
+[A later decision](callers-share-their-turns.md) replaced the waiver, and changed the thresholds.
+
 **The problem.** [An address whose thread is full stayed behind](../bugs/hot-addresses-fall-behind.md). It has 5,000 open streams that each send a message every 3 s, so no window slows them. Its gateways must accept their reservations,
 fill up, and end the tunnels. Senders guess from delay, and repeat what is only queued. The party that is full never says so.
 
