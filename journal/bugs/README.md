@@ -507,6 +507,7 @@ Written by `scripts/journal-index`.
 - [A damaged JPEG 2000 picture held the cleaner](jpeg-2000-holds-the-cleaner.md)
 - [The slots' judge failed a lookup that had joined an earlier search](judge-forgets-a-shared-search.md)
 - [One junk letter stopped every desk for minutes](junk-stalls-desks.md)
+- [A new keeper still had an address in its socket's batch](keeper-keeps-the-address-in-its-batch.md)
 - [With `--keep-names`, an archive was not searched for a removed name](kept-names-switch-off-the-name-search.md)
 - [A kept reply was dropped in silence](kept-reply-dropped.md)
 - [A kept reply was sent after a colleague who could open it had been removed](kept-reply-for-removed-colleague.md)
@@ -586,6 +587,7 @@ Written by `scripts/journal-index`.
 - [Long names lost their dates, and neither end was told](long-names-lose-their-middle.md)
 - [Opening a stranger's long thread ended the desk's program](long-thread.md)
 - [A transfer that lasts over a minute loses its peer's limits](long-transfer-loses-its-limits.md)
+- [A long turn makes a link see a queue that is not there](long-turn-invents-a-queue.md)
 - [On a narrow line, the longest messages fail beside a flow of shorter ones](longest-messages-lose-to-shorter.md)
 - [A `lookup` can get `timeout` a moment after it was asked](lookup-times-out-early.md)
 - [A peer could use up a destination's lookups](lookups-used-up.md)
@@ -860,6 +862,7 @@ Written by `scripts/journal-index`.
 - [A desk that came back while a host was down let the hosts erase a colleague's unread tip](returning-desk-releases-colleagues-tip.md)
 - [A host that had missed a removal erased a waiting tip's files](returning-host-erases-waiting-files.md)
 - [A host that came back full of acknowledged mail never caught up](returning-host-never-catches-up.md)
+- [A restart missed its 45 s when dead keepers came back](returning-keepers-miss-45-s.md)
 - [A hosting range that returns can find the relays full of spare tunnels](returning-range-finds-no-room.md)
 - [A revoked reader kept three ways into a private site](revocation-leaves-ways-in.md)
 - [Under a revoked token, a keyed backlog could not be acknowledged](revoked-backlog-cannot-be-emptied.md)

@@ -33,6 +33,10 @@ Real: `bench` with 32 routers on eight cores, and 2,000 messages a second to one
 | before | 2,519; 4,033 | 5; 0 | 15,446; 22,410 | 72%; 84% |
 | turns | 0; 56; 87 | 0 | 22,901; 16,736; 15,866 | 4.2%; 0%; 0.1% |
 | and the loop's clock | 0; 0; 3; 0 | 0 | 22,975 to 25,930 | 0% in all four |
+| the same at 51c9d442, with no counters, on the new seeds 701 to 703 | 0; 0; 0 | 0 | 35,681; 26,367; 23,960 | 0% in all three |
+
+That commit also has that day's changes to lookups. It weathered the storm of 1,000 real routers, on seed 9861: nothing failed, the worst ten seconds had a p99 of 2.4 s, and the slowest restart took 8.2 s.
+`everyday` and `outage`, with 130 routers for 150 s on seeds 61 and 62, gave the same waits and packets with turns as without. They have no crowd.
 
 Simulated: `starved/hot-overload`. Goodput is from 30 to 60 s after the onset.
 
@@ -48,7 +52,7 @@ At ten times the checker still finds promise 5 broken, by messages that time out
 ## What it costs
 
 - **Goodput at five times, and tunnels at ten.** Under a waiver a gateway dropped stale copies for nothing. Now the slow thread must read them all.
-- More messages are refused in a squeeze: about 10%, where 6 to 9% were. That is what leaves the address calm 20 s afterwards.
+- More messages are refused in a squeeze: 9 to 15%, where 6 to 9% were. That is what leaves the address calm 20 s afterwards.
 - At an address whose crowd takes three quarters of its thread, nothing is hedged, and a datagram that is lost silently is repeated after 5 s, not about one.
 - A hot tunnel's gateway may borrow three times the memory for a crowd.
 

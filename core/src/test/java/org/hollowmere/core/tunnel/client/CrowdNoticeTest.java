@@ -7,7 +7,6 @@ import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.tunnel.cell.CrowdNotice;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,15 +17,16 @@ class CrowdNoticeTest {
     private final TunnelOwner sender = new TunnelOwner(network, 100_000);
     private final InboundTunnel tunnel = (InboundTunnel) owner.pool.inbound().getFirst();
 
-    /** So that its gateway has a queue. */
-    @BeforeEach
-    void stopReading() {
-        owner.ignored.add(TunnelFrame.CELL);
-        for (int i = 0; i < 7; i++) nacksFor(60);
+    @Test
+    void aGatewayThatHasNoQueueSaysNothing() {
+        owner.pool.intake().announceCrowd();
+
+        assertThat(nacksFor(1)).isEmpty();
     }
 
     @Test
     void aGatewayPassesTheOwnersWordOnUntilItLapses() {
+        stopReading();
         assertThat(hearsOfTheOwner()).isFalse();
 
         owner.pool.intake().announceCrowd();
@@ -39,6 +39,7 @@ class CrowdNoticeTest {
     /** Promise 5. */
     @Test
     void itStillAcceptsAllThatIsWithinItsReservation() {
+        stopReading();
         for (int i = 0; i < 3; i++) {
             owner.pool.intake().announceCrowd();
             network.run(2_000);
@@ -48,6 +49,7 @@ class CrowdNoticeTest {
 
     @Test
     void itRefusesWhatIsBeyondThatAndTheTunnelStays() {
+        stopReading();
         for (int second = 0; second < 6; second++) {
             owner.pool.intake().announceCrowd();
             Set<Nack> nacks = nacksFor(60);
@@ -62,6 +64,7 @@ class CrowdNoticeTest {
     @ParameterizedTest
     @ValueSource(ints = {0, CrowdNotice.SIZE - 1})
     void oneThatWasChangedOnItsWayCountsForNothing(int changed) {
+        stopReading();
         byte[] frame = newNotice();
         frame[TunnelFrame.HEADER + changed] ^= 1;
 
@@ -72,6 +75,7 @@ class CrowdNoticeTest {
 
     @Test
     void norDoesOneThatIsRepeated() {
+        stopReading();
         byte[] frame = newNotice();
         tunnel.circuit.link.signal(frame.clone());
         assertThat(hearsOfTheOwner()).isTrue();
@@ -80,6 +84,12 @@ class CrowdNoticeTest {
         tunnel.circuit.link.signal(frame);
 
         assertThat(hearsOfTheOwner()).isFalse();
+    }
+
+    /** So that its gateway has a queue. */
+    private void stopReading() {
+        owner.ignored.add(TunnelFrame.CELL);
+        for (int i = 0; i < 7; i++) nacksFor(60);
     }
 
     private boolean hearsOfTheOwner() {
