@@ -44,8 +44,8 @@ A model that wrote none of them read the diffs of `GrantsTest`, `WaiverTest` (no
 
 - `aMessageThatWaitsForTheGrantOfADeadPeer…` asked that all accepted messages be delivered, and now only the paused stream's. Other streams that had room when the peer froze may fail unseen.
 - `CrowdNoticeTest.nacksFor` calls `keepTunnels` itself, so "the tunnel stays" no longer shows that announcing a crowd keeps it. `GrantsTest` shows that a queue makes that call, but only on fake tunnels.
-- "No NACK at all" became "no NACK that names the owner", since the gateway now always has a queue. No case has a notice and no queue, and expects silence.
-- `assertNobodyIsHeldBack` asked that no waiver was sent. It now asks only that tunnels are not kept, so a crowd may be announced needlessly.
+- "No NACK at all" became "no NACK that names the owner", since the gateway now always has a queue. No case has a notice and no queue, and expects silence. (Mended: one now has.)
+- `assertNobodyIsHeldBack` asked that no waiver was sent. It now asks only that tunnels are not kept, so a crowd may be announced needlessly. (Mended for noise and for others' work.)
 - `aSenderThatIsToldOfTheBacklog…` now needs a queue at the owner. That follows the new rule.
 
 ## Changed tests of lookups and of floodfills' sides
