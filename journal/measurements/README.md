@@ -18,6 +18,7 @@ Written by `scripts/journal-index`.
 - [Real processes against the simulator: first figures](lab-bench-against-sim.md)
 - [5,000 real routers with the full run's table](large-table-rehearsal.md)
 - [Mail a day after it became facts](mail-after-facts.md)
+- [An hour of mail beside a liar and other faults](mail-beside-a-liar-for-an-hour.md)
 - [The mailbox's search, before and after facts](mail-search-on-facts.md)
 - [Mail once its search judged the order across resends](mail-with-order-judged.md)
 - [A million devices, and 40,000 routers in the simulator](million.md)
