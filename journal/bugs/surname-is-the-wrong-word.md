@@ -10,4 +10,4 @@
 
 **Fix.** Each word of four letters counts alone, where it has a capital. Accents and titles are dropped before the search.
 
-**Cost.** A text that has someone else's first name, which is also its author's, is asked about.
+**Cost.** A text that has someone else's first name, which is also its author's, is asked about. Searching 9 MB of random bytes takes 3 s of CPU, where b664abbb took 2 (two runs each, on busy cores, without the optimising compiler).

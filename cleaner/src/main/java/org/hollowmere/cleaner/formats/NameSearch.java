@@ -176,8 +176,10 @@ public final class NameSearch {
             at += Character.charCount(letter);
             if (letter < 0x80) plain.append((char) letter);
             else if (!Character.isBmpCodePoint(letter)) plain.append(unmarked(letter));
-            else if (UNMARKED[letter] != null) plain.append(UNMARKED[letter]);
-            else plain.append(UNMARKED[letter] = unmarked(letter));
+            else {
+                if (UNMARKED[letter] == null) UNMARKED[letter] = unmarked(letter);
+                plain.append(UNMARKED[letter]);
+            }
         }
         return plain.toString();
     }
