@@ -5,9 +5,13 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
-/** Sums over a disk's rows, which tell it from any earlier copy of itself that had other records. */
-public record Fingerprint(long rows, long positions, long ids) {
-    static final Fingerprint EMPTY = new Fingerprint(0, 0, 0);
+/**
+ * Sums over a disk's rows, which tell it from any earlier copy of itself that had other records.
+ *
+ * @param isSettled false while some rows are provisional. A copy from then would erase them, though they may since have been confirmed
+ */
+public record Fingerprint(long rows, long positions, long ids, boolean isSettled) {
+    static final Fingerprint EMPTY = new Fingerprint(0, 0, 0, true);
 
     /** Hears of each change under the disk's lock, before anyone can see that change. */
     @FunctionalInterface
@@ -19,19 +23,23 @@ public record Fingerprint(long rows, long positions, long ids) {
     }
 
     public static Fingerprint read(WireReader in) throws Malformed {
-        return new Fingerprint(in.i64(), in.i64(), in.i64());
+        return new Fingerprint(in.i64(), in.i64(), in.i64(), in.u8() != 0);
     }
 
     public void write(WireWriter out) {
-        out.i64(rows).i64(positions).i64(ids);
+        out.i64(rows).i64(positions).i64(ids).u8(isSettled ? 1 : 0);
     }
 
     Fingerprint with(Row row) {
-        return new Fingerprint(rows + 1, positions + row.position(), ids + idOf(row));
+        return new Fingerprint(rows + 1, positions + row.position(), ids + idOf(row), isSettled);
     }
 
     Fingerprint without(Row row) {
-        return new Fingerprint(rows - 1, positions - row.position(), ids - idOf(row));
+        return new Fingerprint(rows - 1, positions - row.position(), ids - idOf(row), isSettled);
+    }
+
+    Fingerprint settled(boolean settled) {
+        return new Fingerprint(rows, positions, ids, settled);
     }
 
     private static long idOf(Row row) {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.hollowmere.store.Polling;
@@ -91,6 +92,37 @@ class WriterTest {
                     .doesNotContain("record 1.");
             assertThat(heard).containsExactly(0L, 1L);
         }
+    }
+
+    @Test
+    void aCopyFromBetweenAWritesTwoCommitsDoesNotPassForTheDiskAfterThem(@TempDir Path copy) throws Exception {
+        var ofDisk = new AtomicReference<Fingerprint>();
+        try (var disk = new SampleDisk(folder, SampleDisk.GROUP, new SampleRecords())) {
+            disk.shelf.setWitness((before, after) -> {
+                boolean isFirstCommitOver = before.equals(after) && after.rows() == 1;
+                if (isFirstCommitOver && !Files.exists(Shelf.fileIn(copy)))
+                    Files.copy(Shelf.fileIn(folder), Shelf.fileIn(copy));
+                ofDisk.set(after);
+            });
+            disk.shelf.open(true);
+            var timed = new Policy.Timed(() -> false, Policy.Admission.GRANTED);
+            var _ = disk.writer.store(List.of(new Writer.Offer(SampleRecords.record(1), timed)));
+        }
+
+        assertThat(firstFingerprintIn(folder)).isEqualTo(ofDisk.get());
+        assertThat(firstFingerprintIn(copy))
+                .isNotEqualTo(ofDisk.get())
+                .extracting(Fingerprint::rows)
+                .isEqualTo(1L);
+    }
+
+    private static Fingerprint firstFingerprintIn(Path folder) throws IOException {
+        var seen = new CopyOnWriteArrayList<Fingerprint>();
+        try (var disk = new SampleDisk(folder, SampleDisk.GROUP, new SampleRecords())) {
+            disk.shelf.setWitness((_, after) -> seen.add(after));
+            disk.shelf.open(true);
+        }
+        return seen.getFirst();
     }
 
     @Test

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whom a host copies from, and against whom its lack of an overdue record counts. */
 class SeatTest {
-    private static final Fingerprint DISK = new Fingerprint(1, 1, 1);
+    private static final Fingerprint DISK = new Fingerprint(1, 1, 1, true);
 
     private final FakeBootMemory memory = new FakeBootMemory();
     private final Seed root = new Seed(new byte[Seed.SIZE]);
