@@ -91,6 +91,8 @@ class Puppet:
         match message.text.split("-")[0]:
             case "wait":
                 return self.wait(message)
+            case "consult":
+                return self.consult(message)
             case "nap" | "hold":
                 return self.pause(message)
             case "raise" if not message.again:
@@ -106,6 +108,10 @@ class Puppet:
     async def wait(self, message: hollowmere.Message) -> str:
         await self.released.wait()
         return message.text.upper()
+
+    async def consult(self, message: hollowmere.Message) -> str:
+        """Asks the sender before it answers. Only in Python."""
+        return (await self.me.request(message.sender, "details", timeout=None)).text
 
     async def pause(self, message: hollowmere.Message) -> str:
         await (asyncio.sleep(1) if message.text.startswith("nap") else self.stepped.wait())
@@ -157,9 +163,10 @@ class Puppet:
 
 
 async def main(data: str, name: str, keeping: str) -> None:
-    hosts = keeping if keeping not in ("live", "file") else None
+    hosts = keeping if keeping not in ("live", "file", "existing") else None
     kept = None if name == "-" else name
-    async with await hollowmere.open(data, kept, hosts=hosts, one_copy=keeping == "file") as me:
+    mailbox = keeping == "existing"  # Only in Python.
+    async with await hollowmere.open(data, kept, mailbox=mailbox, hosts=hosts, one_copy=keeping == "file") as me:
         print(me.address)
         puppet = Puppet(me)
         while line := await asyncio.to_thread(sys.stdin.readline):

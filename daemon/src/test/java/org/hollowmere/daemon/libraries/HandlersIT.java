@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.hollowmere.client.Fields;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code on_request} acknowledges, and when. */
 class HandlersIT extends ScriptedCases {
@@ -56,6 +57,26 @@ class HandlersIT extends ScriptedCases {
                 .containsExactly("handling note-0", "handling note-1", "handling wait-2", "handling note-beside");
         assertThat(puppet.tell("release").lines(3))
                 .containsExactly("handling note-3", "handling note-4", "handling note-5");
+    }
+
+    @Test
+    void aSenderThatAHandlerAsksMayAskBack() throws Exception {
+        assertThat(sendsWhenAskedBack(1)).map(ScriptedRouter::textOf).containsExactly("CODE");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/two-bots-wait-for-each-other.md", withExceptions = AssertionError.class)
+    void aSenderThatAHandlerAsksMayAskBackThoughItsNextNoticeWaits() throws Exception {
+        assertThat(sendsWhenAskedBack(2)).map(ScriptedRouter::textOf).containsExactly("CODE");
+    }
+
+    private List<Fields> sendsWhenAskedBack(int notices) throws Exception {
+        start(Library.PYTHON, "file");
+        puppet.tell("serve");
+        for (int seq = 0; seq < notices; seq++) router.show("them", "in-0", seq, "consult-" + seq);
+        router.deliver(router.next("send"));
+        router.show("them", "in-1", 0, "code");
+        return router.drain(puppet);
     }
 
     @ForHandlers

@@ -39,7 +39,7 @@ abstract class ScriptedCases {
         router.close();
     }
 
-    /** {@code keeping} is "live" or "file". */
+    /** {@code keeping} is "live" or "file", or in Python "existing", for a mailbox that does not say where. */
     void start(Library library, String keeping, Object... inReplyToOpen) throws Exception {
         puppet = library.startPuppet(folder, "name", keeping);
         router.open(inReplyToOpen);

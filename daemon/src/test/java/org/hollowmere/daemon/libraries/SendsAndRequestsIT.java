@@ -165,6 +165,15 @@ class SendsAndRequestsIT extends ScriptedCases {
         assertThat(router.open().all()).containsEntry("address", "me").containsEntry("publish", false);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/imported-keys-end-a-mailbox-program.md",
+            withExceptions = AssertionError.class)
+    void aMailboxIsOpenedAgainWithWhereItsMailWasKept() throws Exception {
+        start(Library.PYTHON, "existing", "one_copy", true);
+        assertThat(router.open().all()).containsEntry("one_copy", true);
+    }
+
     @ForHandlers
     void peersThatTakeNothingLeaveRoomForAnother(Library library) throws Exception {
         start(library, "live");
