@@ -32,7 +32,6 @@ Written by `scripts/journal-index`.
 - [An address on the other side of a long partition is `not_found`](not-found-in-a-partition.md)
 - [Hosts that b664abbb has filled with short keyed mail lack the room to read it](old-short-mail-cannot-all-be-read.md)
 - [One unacknowledged message keeps the records of all later mail](one-unread-message-holds-all-floors.md)
-- [A server that a firewall cuts off from most of its cards is `not_found`](online-address-is-called-offline.md)
 - [An unlisted router waits for ten minutes if only its far ends are left](only-far-ends-are-left.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A burst on a very narrow line can still lose an accepted message to its deadline](rare-timeouts-on-the-narrowest-lines.md)
@@ -508,6 +507,7 @@ Written by `scripts/journal-index`.
 - [A damaged JPEG 2000 picture held the cleaner](jpeg-2000-holds-the-cleaner.md)
 - [The slots' judge failed a lookup that had joined an earlier search](judge-forgets-a-shared-search.md)
 - [One junk letter stopped every desk for minutes](junk-stalls-desks.md)
+- [A new keeper still had an address in its socket's batch](keeper-keeps-the-address-in-its-batch.md)
 - [With `--keep-names`, an archive was not searched for a removed name](kept-names-switch-off-the-name-search.md)
 - [A kept reply was dropped in silence](kept-reply-dropped.md)
 - [A kept reply was sent after a colleague who could open it had been removed](kept-reply-for-removed-colleague.md)
@@ -587,6 +587,7 @@ Written by `scripts/journal-index`.
 - [Long names lost their dates, and neither end was told](long-names-lose-their-middle.md)
 - [Opening a stranger's long thread ended the desk's program](long-thread.md)
 - [A transfer that lasts over a minute loses its peer's limits](long-transfer-loses-its-limits.md)
+- [A long turn makes a link see a queue that is not there](long-turn-invents-a-queue.md)
 - [On a narrow line, the longest messages fail beside a flow of shorter ones](longest-messages-lose-to-shorter.md)
 - [A `lookup` can get `timeout` a moment after it was asked](lookup-times-out-early.md)
 - [A peer could use up a destination's lookups](lookups-used-up.md)
@@ -664,6 +665,7 @@ Written by `scripts/journal-index`.
 - [One peer's notices stopped the proof of work for all others](notices-starve-other-work.md)
 - [The comparison with LibreOffice failed on a busy machine](office-check-counts-pages-too-early.md)
 - [An Office file from the web page arrived as a ZIP](office-file-arrives-as-zip.md)
+- [Long messages to offline addresses held up those to online ones](offline-addresses-block-live-ones.md)
 - [Writing to thousands of offline addresses failed the messages to online ones](offline-addresses-starve-live-ones.md)
 - [An old ack erased a later stream with its label, at the router where that was opened](old-ack-names-a-reused-label.md)
 - [An old disk can bring back a deleted tip after its date](old-disk-revives-an-expired-tip.md)
@@ -695,6 +697,7 @@ Written by `scripts/journal-index`.
 - [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
 - [One subnet could use up a router's signature checks](one-subnet-spends-all-checks.md)
 - [One wrong bit locked a whole desk, and a damaged backup was accepted](one-wrong-bit.md)
+- [A server that a firewall cut off from most of its cards was `not_found`](online-address-is-called-offline.md)
 - [Three more ways in which an address that was online was `not_found`](online-address-is-not-found.md)
 - [An only host was believed after 90 s, whatever its disk](only-host-believed.md)
 - [A newsroom with one host stays closed after a restart, until someone runs `publish`](only-host-waits-for-a-person.md)
@@ -859,6 +862,7 @@ Written by `scripts/journal-index`.
 - [A desk that came back while a host was down let the hosts erase a colleague's unread tip](returning-desk-releases-colleagues-tip.md)
 - [A host that had missed a removal erased a waiting tip's files](returning-host-erases-waiting-files.md)
 - [A host that came back full of acknowledged mail never caught up](returning-host-never-catches-up.md)
+- [A restart missed its 45 s when dead keepers came back](returning-keepers-miss-45-s.md)
 - [A hosting range that returns can find the relays full of spare tunnels](returning-range-finds-no-room.md)
 - [A revoked reader kept three ways into a private site](revocation-leaves-ways-in.md)
 - [Under a revoked token, a keyed backlog could not be acknowledged](revoked-backlog-cannot-be-emptied.md)
