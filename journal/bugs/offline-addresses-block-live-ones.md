@@ -16,3 +16,4 @@ On real processes, a list of 120 messages of 200 kB then took 6 s, as before the
 
 **That cure made another load worse.** After 200 messages of 25 kB to offline addresses, just enough of them ended to leave the memory free. The rest still counted as a backlog, and were no longer evicted, so the same application's next message waited 44 s. It had waited 15 s, and under 1 s before messages waited for records.
 A transfer whose last lookup found no record now counts as no backlog. That message then took 0.6 s (one run). Short messages to offline addresses still count.
+No test shows this second part: four tries in virtual time passed without the cure too, so which rule of admission held the message is not known.

@@ -87,19 +87,6 @@ class OutcomesTest {
     }
 
     @Test
-    void norDoTheyKeepAnotherMessageFromBeingAccepted() {
-        for (int i = 0; i < 150; i++) {
-            Stream nowhere = alice.app().connect(Seed.generate(world.random).address(world.crypto));
-            alice.app().sendWhenThereIsRoom(nowhere, 25_000);
-        }
-        world.run(3_000);
-        alice.app().sendWhenThereIsRoom(stream, 25_000);
-        world.run(5_000);
-
-        assertThat(world.ledger.letters).anyMatch(letter -> letter.delivered);
-    }
-
-    @Test
     void orAfterTwoLookupsForACallerThatGivesUpEarly() {
         Stream nowhere = alice.app().connect(Seed.generate(world.random).address(world.crypto));
         nowhere.awaitRecordOnlyFor(RestartTimers.BRIEF_PATIENCE);
