@@ -33,6 +33,24 @@ Among twelve relays or fewer the keepers are the far ends. Whoever has all of th
 
 A first version drew for keepers 6 s after a start, like the draw for floodfills. Among 400 routers that started together it promoted 75 where 40 were due, so that draw now waits for the lists and the lot.
 
+## What was measured
+
+One run each, unless it says otherwise.
+
+| | before | after |
+| --- | --- | --- |
+| `hotspot` with 1,000 routers, one address each, for 180 s: the busiest floodfill over the mean | 1.4 | 2.2 |
+| the same: lookups' p99, and failed messages | 771 ms; 0 | 787 ms; 0 |
+| 300 routers, of which 45% are unlisted; 78 restarts with kept, old and empty disks | every empty disk made a pair | no pair |
+| `--explore`: 40 seeds of `--unlisted` from 8520000, 12 of `--ranges` from 8530000, 12 of `--slots --unlisted` from 8540000 | | no pair, and no missed restart. Four of the first have a known false denial |
+| real processes: a `--client` loses its disk five times | 15 pairs | none |
+| real processes: 24 addresses of servers with 66 cards | up to 10 `not_found` | none, and all were reached within 12 s |
+
+The mean now counts promoted floodfills that were asked. The full `hotspot` was not run. The earlier figures of the last four rows are the tester's.
+`OverloadedRestartTest` took 45.02 s in one of its 61 draws on an early commit, which was not traced. On a later one, 56 draws took 22 s at the median and 33 s at most. There three narrow far ends carry all lookups.
+
+A tester then found that [returning keepers delayed a restart](../bugs/returning-keepers-miss-45-s.md), and that [a real heap kept an address](../bugs/keeper-keeps-the-address-in-its-batch.md). Both are mended.
+
 ## What the prototype got wrong
 
 Core's tests found these, once all of them were run on it.
