@@ -49,6 +49,8 @@ One run each, unless it says otherwise.
 The mean now counts promoted floodfills that were asked. The full `hotspot` was not run. The earlier figures of the last four rows are the tester's.
 `OverloadedRestartTest` took 45.02 s in one of its 61 draws on an early commit, which was not traced. On a later one, 56 draws took 22 s at the median and 33 s at most. There three narrow far ends carry all lookups.
 
+**`bench` with the role `unlisted` still reports pairs:** 180 among 24 routers, where an earlier run had 64. By reading, those routers are not unlisted. `bench` starts them with `--testnet`, for which `Role.isListed` is true, so they run as would-be relays, mark no dial, and are judged as if they did. Only its role `client` is unlisted. That is not mended, and has no test.
+
 A tester then found that [returning keepers delayed a restart](../bugs/returning-keepers-miss-45-s.md), and that [a real heap kept an address](../bugs/keeper-keeps-the-address-in-its-batch.md). Both are mended.
 
 ## What the prototype got wrong
