@@ -17,6 +17,7 @@ Written by `scripts/journal-index`.
 - [An idle mailbox loses its hosts if all three are replaced within a minute](idle-mailbox-never-learns-its-new-hosts.md)
 - [A router with no destination never fetches a newer network file](idle-router-never-gets-the-network-file.md)
 - [An idle stream now and then brings a thrifty pool's spares back](idle-stream-passes-for-a-conversation.md)
+- [Importing lost keys ends a program that opened its mailbox with `mailbox=True` alone](imported-keys-end-a-mailbox-program.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
 - [A lying mail host can repeat or rename mail while another is silent](liar-beside-a-silent-host.md)
@@ -51,6 +52,7 @@ Written by `scripts/journal-index`.
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A source whose cards may all be far ends has no safe way](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
+- [A mailbox's handler and its sender can wait for each other](two-bots-wait-for-each-other.md)
 - [Two hosts with old disks can have a tip sealed to a journalist who has left](two-old-disks-name-a-removed-journalist.md)
 - [A library's later messages can be shown before one that has failed as `unknown`](unknown-message-is-overtaken.md)
 - [An address whose renewals are lost in an overload is called offline](unrenewed-address-is-not-found.md)
