@@ -982,6 +982,7 @@ Written by `scripts/journal-index`.
 - [At a start, a small mailbox waited for the check of a large one](small-mailbox-waits-for-large.md)
 - [Where long packets vanish, a failed message is blamed on the peer](small-mtu-is-blamed-on-the-peer.md)
 - [Print under a point became a smear](small-print-is-unreadable.md)
+- [A host resumed on a snapshot from the middle of a write, and lost that mail](snapshot-in-mid-write-resumes.md)
 - [The UDP socket does not notice a capped buffer, or a card that refuses runs](socket-ignores-what-the-kernel-says.md)
 - [SOCKS and `browse` ignored an invitation that its site had not signed](socks-ignores-a-forged-invitation.md)
 - [Source code and logs that begin as a web page were rewritten](source-code-is-taken-for-a-web-page.md)

@@ -45,6 +45,10 @@ The median of their private memory rose by about 0.7 MB an hour, much as before.
 The heap's size, the metaspace, direct buffers and the JVM's internal memory stayed level, and so did the number of open files. Methods that seldom run reach the compiler's threshold late, so the
 code cache grows ever more slowly. `-XX:ReservedCodeCacheSize` bounds it at 48 MB. An hour cannot rule out a much slower leak.
 
+## A chat's backlog, again
+
+The plan `drops chat` broke R90 once more, in its first run with encrypted chats, at a0b532fe: one chat showed 77 messages late, until 22 s. The machine had three times as many busy threads as cores. R88 and R89 were kept. It was not traced.
+
 ## To try next
 
 Repeat the first three runs on a machine with 32 free cores, keep their histories, and run one router for a day.
