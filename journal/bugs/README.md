@@ -4,6 +4,7 @@ Written by `scripts/journal-index`.
 
 ## Open
 
+- [`bench` runs its unlisted routers as listed ones, so it cannot judge promise 2 for them](bench-lists-its-unlisted-routers.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [A busy mailbox with hosts takes minutes to open after a start](busy-mailbox-opens-slowly.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
