@@ -4,6 +4,7 @@ Written by `scripts/journal-index`.
 
 ## Open
 
+- [An `ack` beyond a stream's end leaves stored mail that it is said to cover](ack-beyond-the-end-leaves-stored-mail.md)
 - [`bench` runs its unlisted routers as listed ones, so it cannot judge promise 2 for them](bench-lists-its-unlisted-routers.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [A busy mailbox with hosts takes minutes to open after a start](busy-mailbox-opens-slowly.md)

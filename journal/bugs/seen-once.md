@@ -49,6 +49,11 @@ code cache grows ever more slowly. `-XX:ReservedCodeCacheSize` bounds it at 48 M
 
 The plan `drops chat` broke R90 once more, in its first run with encrypted chats, at a0b532fe: one chat showed 77 messages late, until 22 s. The machine had three times as many busy threads as cores. R88 and R89 were kept. It was not traced.
 
+## A stale record just after a restart
+
+In one whole check of two at this code, `WrongClockIT` got `peer_restarted` for a first message to a mailbox whose router had restarted seconds before. By reading, its lookup gave the last run's record, which promise 3 allows for 30 s.
+The test now sends that keyed message again once, as a program is told to. Whether the move of records to keepers made that likelier was not measured.
+
 ## To try next
 
 Repeat the first three runs on a machine with 32 free cores, keep their histories, and run one router for a day.

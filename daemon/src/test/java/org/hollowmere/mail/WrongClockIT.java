@@ -10,7 +10,6 @@ import org.hollowmere.client.Event;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.daemon.config.Settings;
-import org.hollowmere.daemon.fixture.Events;
 import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.node.Harness;
@@ -48,8 +47,18 @@ class WrongClockIT {
                 Client sender = Client.connect(data)) {
             String address = reader.openOneCopyMailbox("box");
             Client.await(sender.request("open", "name", "payer", "publish", false));
-            Client.await(sender.send("s", address, new byte[1], "pay 100"));
-            Events.next(sender, Event.Delivered.class);
+            Event outcome = pay(sender, "s", address);
+            // For 30 s a lookup may give the record of the router's last run. A keyed message is then sent again.
+            if (outcome instanceof Event.Failed failed && failed.reason().equals("peer_restarted"))
+                outcome = pay(sender, "again", address);
+            assertThat(outcome).isInstanceOf(Event.Delivered.class);
         }
+    }
+
+    private static Event pay(Client sender, String stream, String address) throws Exception {
+        Client.await(sender.send(stream, address, new byte[1], "pay 100"));
+        Event event = sender.next();
+        while (event instanceof Event.Closed || event instanceof Event.Published) event = sender.next();
+        return event;
     }
 }
