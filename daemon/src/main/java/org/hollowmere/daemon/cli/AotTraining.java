@@ -17,6 +17,7 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.jvm.OptimisingCompiler;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
 import org.hollowmere.node.UdpSocket;
@@ -40,6 +41,7 @@ public final class AotTraining {
     private AotTraining() {}
 
     public static void main(String[] arguments) {
+        OptimisingCompiler.holdBack();
         UserLocale.confine();
         try {
             train(Testnet.plan(Path.of(arguments[0]), Testnet.MIN_ROUTERS));

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.daemon.config.Decoding;
 import org.hollowmere.daemon.config.Version;
+import org.hollowmere.daemon.jvm.OptimisingCompiler;
 import org.hollowmere.node.system.OperatingSystem;
 import org.hollowmere.text.BadSettings;
 import org.hollowmere.text.Problem;
@@ -75,6 +76,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        OptimisingCompiler.holdBack();
         UserLocale.confine();
         // They name a newsroom, files and a message, and the command runs for minutes.
         if (arguments.length > 2

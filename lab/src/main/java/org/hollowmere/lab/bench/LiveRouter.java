@@ -1,5 +1,6 @@
 package org.hollowmere.lab.bench;
 
+import org.hollowmere.daemon.jvm.OptimisingCompiler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ public final class LiveRouter {
 
     /** Takes the arguments of {@link RouterProcess}. */
     public static void main(String[] args) throws IOException, Problem {
+        OptimisingCompiler.holdBack();
         UserLocale.confine();
         Linux.dieWithParent();
         SharedScenarioState sharedState = SharedScenarioState.open(Path.of(args[0]));

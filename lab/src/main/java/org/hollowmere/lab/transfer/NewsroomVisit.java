@@ -1,5 +1,6 @@
 package org.hollowmere.lab.transfer;
 
+import org.hollowmere.daemon.jvm.OptimisingCompiler;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ public final class NewsroomVisit {
     }
 
     public static void main(String[] args) throws IOException, Problem {
+        OptimisingCompiler.holdBack();
         UserLocale.confine();
         long began = System.nanoTime();
         LiveNetwork.Visitor visitor = LiveNetwork.Visitor.of(args);

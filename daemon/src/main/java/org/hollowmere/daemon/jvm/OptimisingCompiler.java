@@ -1,0 +1,82 @@
+package org.hollowmere.daemon.jvm;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.NoSuchElementException;
+import org.hollowmere.node.RouterLoop;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds HotSpot's optimising compiler (C2) back until the router's thread is busy. It would cost a quiet router more CPU and
+ * memory than it saves. HotSpot has no option for that, so this changes {@code TieredStopAtLevel} in the running JVM. If it
+ * cannot, the JVM simply has both compilers from the start. See journal/decisions/compiler-on-demand.md.
+ */
+public final class OptimisingCompiler {
+    private static final String LEVEL = "TieredStopAtLevel";
+    private static final long QUICK_ONLY = 1;
+    private static final long BOTH = 4;
+
+    /** As {@code NewRatio} has it. */
+    private static final int HEAP_TO_YOUNG = 5;
+
+    /** With less, the machine may not have the 50 MB that compiling takes beside the heap. */
+    private static final long LEAST_HEAP_BYTES = 320 << 20;
+
+    /** Routers that share a machine share their JVM's program, and take turns by a lock on it. */
+    private static final Path SHARED_FILE = Path.of("/proc/self/exe");
+
+    /** Most of the compiling is over by then. */
+    private static final long TURN_MILLIS = 10_000;
+
+    private static volatile boolean held;
+
+    private OptimisingCompiler() {}
+
+    /** For the first line of a main method. It does nothing without {@code daemon/jvm/daemon.options}. */
+    public static void holdBack() {
+        if (!Boolean.getBoolean("hollowmere.compiler.onDemand") || Boolean.getBoolean("hollowmere.compiler.atOnce"))
+            return;
+        try {
+            ByteBuffer level = new HotSpot().flag(LEVEL);
+            held = level.getLong(0) == BOTH;
+            if (held) level.putLong(0, QUICK_ONLY);
+        } catch (NoSuchElementException _) {
+            // Not the HotSpot that we know.
+        }
+    }
+
+    /** To be called on the router's thread. */
+    public static void releaseUnderLoad(RouterLoop loop) {
+        if (Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES) return;
+        var load = new LoadDetector();
+        loop.watchCoreUse(use -> {
+            if (!held || !load.isBusyAfter(use)) return;
+            MachineLock.tryTake(SHARED_FILE).ifPresent(turn -> {
+                loop.after(TURN_MILLIS, turn::close);
+                release();
+            });
+        });
+    }
+
+    /**
+     * The quick compiler's code counts no calls, and so would never be replaced. But without
+     * {@code AlwaysRecordEvolDependencies}, the first class that is reloaded makes HotSpot discard all compiled code.
+     */
+    static void release() {
+        if (!held) return;
+        held = false;
+        var jvm = new HotSpot();
+        jvm.flag(LEVEL).putLong(0, BOTH);
+        enlargeYoungGeneration(jvm);
+        var log = LoggerFactory.getLogger("router");
+        if (Jvmti.retransform(jvm, "java/lang/Void")) log.debug("Busy, so the optimising compiler is on");
+        else log.warn("This JVM cannot turn its optimising compiler on, so the router will be slower under load.");
+    }
+
+    /** Each young collection scans all busy streams, so there should be few. Only a full one resizes, and a large heap needs none. */
+    private static void enlargeYoungGeneration(HotSpot jvm) {
+        long most = jvm.flag("MaxNewSize").getLong(0);
+        jvm.flag("NewSize").putLong(0, most);
+        if (Runtime.getRuntime().totalMemory() < HEAP_TO_YOUNG * most) System.gc();
+    }
+}
