@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.hollowmere.core.time.Timers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records who holds a limited resource, such as memory or places in a table, and says who should lose it when it runs
@@ -158,16 +159,6 @@ public final class FairPool<T> {
                     .flatMap(group -> group.overdue().stream())
                     .toList();
         }
-
-        private void add(Object name, long amount) {
-            Owner owner = owners.computeIfAbsent(name, _ -> new Owner());
-            owner.held += amount;
-            total += amount;
-            held += amount;
-            if (owner.held == 0) owners.remove(name);
-            if (total == 0) groups.remove(this);
-            else groups.add(this);
-        }
     }
 
     /** What one holder has. It is released by setting it to 0. */
@@ -175,6 +166,10 @@ public final class FairPool<T> {
         private final Group group;
         private final Object owner;
         private final T holder;
+
+        /** The owner's entry while this holds something, which spares most changes a search of the group's table. */
+        private @Nullable Owner account;
+
         private long amount;
         private long dueAt = clock.getAsLong();
 
@@ -189,18 +184,35 @@ public final class FairPool<T> {
         }
 
         public long heldByOwner() {
-            return group.heldBy(owner);
+            return account == null ? group.heldBy(owner) : account.held;
         }
 
         /** The pool does not refuse, so the caller checks for room first. */
         public void set(long next) {
             assert next >= 0;
             if (next == amount) return;
-            group.add(owner, next - amount);
-            if (next == 0) group.holdings.remove(this);
-            else if (amount == 0) group.holdings.add(this);
-            size += Long.signum(next) - Long.signum(amount);
+            Owner own = account == null ? enter() : account;
+            own.held += next - amount;
+            group.total += next - amount;
+            held += next - amount;
             amount = next;
+            if (next == 0) leave(own);
+        }
+
+        private Owner enter() {
+            if (group.total == 0) groups.add(group);
+            group.holdings.add(this);
+            size++;
+            account = group.owners.computeIfAbsent(owner, _ -> new Owner());
+            return account;
+        }
+
+        private void leave(Owner own) {
+            account = null;
+            size--;
+            group.holdings.remove(this);
+            if (own.held == 0) group.owners.remove(owner);
+            if (group.total == 0) groups.remove(group);
         }
 
         /** Makes it overdue from that time on. */

@@ -1,9 +1,7 @@
 package org.hollowmere.core.flow;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,15 +12,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WeightedLru<T> {
     private final LongSupplier clock;
-    private final List<SequencedSet<Entry>> queues = new ArrayList<>(0);
+
+    /** Each queue is a ring through an entry with no item, so that a touch needs no search and allocates nothing. */
+    private final List<Entry> queues = new ArrayList<>(0);
 
     /** It is not in the order until it is touched. */
     public final class Entry {
-        private final T item;
-        private @Nullable SequencedSet<Entry> queue;
+        private final @Nullable T item;
+        private Entry older = this;
+        private Entry newer = this;
         private long touchedAt;
 
-        private Entry(T item) {
+        private Entry(@Nullable T item) {
             this.item = item;
         }
 
@@ -30,16 +31,20 @@ public final class WeightedLru<T> {
         public void touch(long weight) {
             assert weight > 0;
             int level = Long.SIZE - 1 - Long.numberOfLeadingZeros(weight);
-            while (queues.size() <= level) queues.add(new LinkedHashSet<>(0));
-            if (queue != queues.get(level)) remove();
-            queue = queues.get(level);
-            queue.addLast(this);
+            while (queues.size() <= level) queues.add(new Entry(null));
+            remove();
+            newer = queues.get(level);
+            older = newer.older;
+            older.newer = this;
+            newer.older = this;
             touchedAt = clock.getAsLong();
         }
 
         public void remove() {
-            if (queue != null) queue.remove(this);
-            queue = null;
+            older.newer = newer;
+            newer.older = older;
+            older = this;
+            newer = this;
         }
     }
 
@@ -56,8 +61,8 @@ public final class WeightedLru<T> {
         T first = null;
         double highest = 0;
         for (int level = 0; level < queues.size(); level++) {
-            if (queues.get(level).isEmpty()) continue;
-            Entry head = queues.get(level).getFirst();
+            Entry head = queues.get(level).newer;
+            if (head.item == null) continue;
             double rank = Math.scalb(clock.getAsLong() - head.touchedAt + 1.0, level);
             if (rank <= highest) continue;
             highest = rank;

@@ -1,6 +1,5 @@
 package org.hollowmere.lab.bench;
 
-import org.hollowmere.daemon.jvm.OptimisingCompiler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.AppSettings;
+import org.hollowmere.daemon.jvm.OptimisingCompiler;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.node.UdpSocket;
 import org.hollowmere.text.Problem;

@@ -1,6 +1,5 @@
 package org.hollowmere.lab.transfer;
 
-import org.hollowmere.daemon.jvm.OptimisingCompiler;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.daemon.jvm.OptimisingCompiler;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
 import org.hollowmere.daemon.testnet.TestnetNewsroom;
