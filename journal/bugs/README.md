@@ -778,6 +778,7 @@ Written by `scripts/journal-index`.
 - [After an outage, answers on a quiet stream timed out while the two ends could talk](quiet-stream-after-an-outage.md)
 - [A server that was found reachable again did not register again](reachable-again-but-unlisted.md)
 - [A message that had been read stayed "stored"](read-message-is-never-received.md)
+- [A reader doubts floodfills that are sure, for up to 27 s after its table has grown](reader-doubts-a-grown-table.md)
 - [A reader that connected during a restore made a mailbox lose confirmed mail](reader-spoils-a-restore.md)
 - [Readers at several routers keep each other from keyed mail](readers-outbid-each-other.md)
 - [Reading short keyed mail uses up the room that full hosts have kept for it](reading-fills-the-full-hosts.md)

@@ -85,7 +85,7 @@ final class AliasLookup {
 
     private boolean isDenied() {
         int denials = countNearest(saidNo);
-        return table.isSteady()
+        return table.isComplete()
                 && 2 * denials > nearest.size()
                 && Replication.areSure(denials, countNearest(asked) - denials);
     }
@@ -131,6 +131,6 @@ final class AliasLookup {
         }
         // A full slot may have had no room for the true entry.
         boolean denies = entries.size() < AliasSlot.MAX_ENTRIES && day == today;
-        if (denies && table.isSteady()) saidNo.add(replica.id());
+        if (denies && table.isComplete()) saidNo.add(replica.id());
     }
 }

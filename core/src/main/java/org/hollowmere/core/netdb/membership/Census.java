@@ -50,10 +50,17 @@ final class Census {
     }
 
     boolean isSteady(int subnets) {
-        int change = Math.max(most, subnets) - Math.min(fewest, subnets);
-        // Two of eight replicas may change unseen. In a large table, a larger change is seldom all near one key.
-        int tolerated = Math.min(subnets / 4, Math.max(2, subnets / 32));
-        return change <= tolerated && !isMinority(subnets);
+        return isComplete(subnets) && Math.max(most, subnets) - Math.min(fewest, subnets) <= tolerated(subnets);
+    }
+
+    /** As {@link #isSteady}, but the table may have grown. */
+    boolean isComplete(int subnets) {
+        return most - subnets <= tolerated(subnets) && !isMinority(subnets);
+    }
+
+    /** Two of eight replicas may change unseen. In a large table, a larger change is seldom all near one key. */
+    private static int tolerated(int subnets) {
+        return Math.min(subnets / 4, Math.max(2, subnets / 32));
     }
 
     private boolean isMinority(int subnets) {

@@ -29,6 +29,25 @@ class CensusTest {
     }
 
     @Test
+    void aTableThatHasGrownIsCompleteAtOnceAndOneThatHasShrunkIsNot() {
+        count(4, 20_000);
+        count(9, ROUND_MILLIS);
+        assertThat(census.isSteady(9)).isFalse();
+        assertThat(census.isComplete(9)).isTrue();
+        assertThat(census.isComplete(6)).isFalse();
+    }
+
+    @Test
+    void aMinorityIsNotCompleteAsSoonAsItRejoins() {
+        count(20, 60_000);
+        count(8, 60_000);
+        count(20, ROUND_MILLIS);
+        assertThat(census.isComplete(20)).isFalse();
+        count(20, Replication.SETTLING_MILLIS + ROUND_MILLIS);
+        assertThat(census.isComplete(20)).isTrue();
+    }
+
+    @Test
     void halfOfATableIsNotSteadyForADay() {
         count(20, 60_000);
         count(10, 86_000_000);
