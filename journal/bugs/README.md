@@ -5,7 +5,6 @@ Written by `scripts/journal-index`.
 ## Open
 
 - [An `ack` beyond a stream's end leaves stored mail that it is said to cover](ack-beyond-the-end-leaves-stored-mail.md)
-- [`bench` runs its unlisted routers as listed ones, so it cannot judge promise 2 for them](bench-lists-its-unlisted-routers.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [A busy mailbox with hosts takes minutes to open after a start](busy-mailbox-opens-slowly.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
@@ -152,6 +151,7 @@ Written by `scripts/journal-index`.
 - [A bad sector in one attachment blocked every backup](bad-sector-blocks-backups.md)
 - [A bad sector in a partial download kept its files from ever arriving](bad-sector-stops-a-download.md)
 - [On Linux, a router took its line for nearly four times as wide](batches-reorder-trains.md)
+- [`bench` ran its unlisted routers as listed ones, so it could not judge promise 2 for them](bench-lists-its-unlisted-routers.md)
 - [One benchmark in 256 lost every router at its start](benchmark-address-ends-in-255.md)
 - [A large file filled a small drop, and never ended](big-file-jams-a-small-drop.md)
 - [A name under a stroke, or in unseen shapes and cells, left without a question](blacked-out-name-goes-unasked.md)

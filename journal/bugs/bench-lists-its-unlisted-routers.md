@@ -1,11 +1,11 @@
-# `bench` runs its unlisted routers as listed ones, so it cannot judge promise 2 for them
+# `bench` ran its unlisted routers as listed ones, so it could not judge promise 2 for them
 
-    Status: open
-    Test: none in the tree; `bench` on a scenario whose lines have the role `unlisted`
+    Status: fixed
+    Test: BenchIT.noRelayHoldsAnUnlistedRoutersAddressBesideItsRecord
     Found by: a model that moved records to keepers
 
-**How it showed.** `bench` reported 180 pairs of IP address and record among 24 real routers, where the simulator has none. With the role `client`, one run of 10 s had no pair, but all 41 of its messages were excused, which was not traced.
+**How it showed.** `bench` reported 180 pairs of IP address and record among 24 real routers, where the simulator has none.
 
-**Cause.** By reading, `--testnet` makes those routers listed (`Role.isListed`), and a listed relay's address is public. That has not been shown.
+**Cause.** On a testnet every router but a client is listed, and a listed relay's address is public. The judge took them for unlisted. A short run also has all of its messages excused, since their routers started less than a minute before.
 
-**Next.** Start them as unlisted, and run it again.
+**Fix.** The harness tells the daemon to run as an unlisted router does on a real network. The same 20 routers break `linkage` without that, and keep it with it.

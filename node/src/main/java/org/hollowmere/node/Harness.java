@@ -15,6 +15,11 @@ public interface Harness {
         return Instruments.NONE;
     }
 
+    /** Whether to run as a router with no options does on a real network. On a testnet it would be a relay. */
+    default boolean isUnlisted() {
+        return false;
+    }
+
     /** Unix milliseconds, as this machine believes them. Called from any thread. */
     default long wallClock() {
         return System.currentTimeMillis();

@@ -76,6 +76,11 @@ public record Role(boolean listed, boolean personal, boolean hidden, boolean may
                         + " for some days, as behind NAT, you can instead remove router.key.");
     }
 
+    /** A router that neither relays nor is a client. */
+    public static Role unlisted(Settings settings, long heapBytes) throws Problem {
+        return new Role(false, false, true, true, maxAddresses(settings, heapBytes));
+    }
+
     /** Whether it holds a destination's keys, or a newsroom's mail. */
     public static boolean hasAddresses(DataDirectory directory) throws Problem {
         return !directory.destinationNames().isEmpty()

@@ -81,6 +81,26 @@ class BenchIT {
         assertThat(directory.resolve("data")).isEmptyDirectory();
     }
 
+    @Test
+    @Timeout(value = 5, unit = TimeUnit.MINUTES)
+    void noRelayHoldsAnUnlistedRoutersAddressBesideItsRecord(@TempDir Path directory) throws Exception {
+        String lines = """
+                network.lines=[{"name": "relay", "share": 0.6, "up_kbit": 100000, "nat": false},
+                               {"name": "hidden", "share": 0.4, "up_kbit": 4000, "nat": true, "role": "unlisted"}]""";
+        String options = "--routers 20 --duration 10 --ramp 6 --set warmup_s=15 --set destinations_per_router=1"
+                + " --data data --out out";
+        var command = new ArrayList<>(List.of("bench", HOME + "/scenarios/everyday.json", "--set", lines));
+        command.addAll(List.of(options.split(" ", -1)));
+
+        int verdict = launch(directory, command.toArray(String[]::new)).waitFor();
+
+        assertThat(verdict).as(Files.readString(directory.resolve("output"))).isZero();
+        JsonNode report =
+                new ObjectMapper().readTree(directory.resolve("out/report.json").toFile());
+        assertThat(report.at("/checked/freshness").asInt()).isPositive();
+        assertThat(report.at("/checked/linkage").asInt()).isPositive();
+    }
+
     private Process host(Path directory, int index, long startAt) throws IOException {
         String options = "--routers 20 --duration 10 --ramp 6 --set warmup_s=10 --set destinations_per_router=1"
                 + " --data data --out out-%d --hosts hosts --host-index %d --start-at %d"
