@@ -13,8 +13,11 @@ find_libraries() {
 add_options_for() {
     local jvm=$1 cache=$2/router.jsa
     shift 2
+    case ${1:-}-$OSTYPE in
+        router-linux*) options+=("@$jvm/daemon.options") ;;
+        *) options+=("@$jvm/command.options") ;;
+    esac
     case ${1:-} in
-        router) [[ $OSTYPE != linux* ]] || options+=("@$jvm/daemon.options") ;;
         tip) options+=("@$jvm/source.options") ;;
         share | get) options+=("@$jvm/share.options") ;;
     esac

@@ -16,9 +16,6 @@ public final class OptimisingCompiler {
     private static final long QUICK_ONLY = 1;
     private static final long BOTH = 4;
 
-    /** As {@code NewRatio} has it. */
-    private static final int HEAP_TO_YOUNG = 5;
-
     /** With less, the machine may not have the 50 MB that compiling takes beside the heap. */
     private static final long LEAST_HEAP_BYTES = 320 << 20;
 
@@ -26,7 +23,7 @@ public final class OptimisingCompiler {
     private static final Path SHARED_FILE = Path.of("/proc/self/exe");
 
     /** Most of the compiling is over by then. */
-    private static final long TURN_MILLIS = 10_000;
+    private static final long TURN_MILLIS = 20_000;
 
     private static volatile boolean held;
 
@@ -34,11 +31,12 @@ public final class OptimisingCompiler {
 
     /** For the first line of a main method. It does nothing without {@code daemon/jvm/daemon.options}. */
     public static void holdBack() {
-        if (!Boolean.getBoolean("hollowmere.compiler.onDemand") || Boolean.getBoolean("hollowmere.compiler.atOnce"))
-            return;
+        if (!Boolean.getBoolean("hollowmere.compiler.onDemand")) return;
         try {
-            ByteBuffer level = new HotSpot().flag(LEVEL);
-            held = level.getLong(0) == BOTH;
+            var jvm = new HotSpot();
+            YoungGeneration.followTheOld(jvm);
+            ByteBuffer level = jvm.flag(LEVEL);
+            held = level.getLong(0) == BOTH && !Boolean.getBoolean("hollowmere.compiler.atOnce");
             if (held) level.putLong(0, QUICK_ONLY);
         } catch (NoSuchElementException _) {
             // Not the HotSpot that we know.
@@ -67,16 +65,9 @@ public final class OptimisingCompiler {
         held = false;
         var jvm = new HotSpot();
         jvm.flag(LEVEL).putLong(0, BOTH);
-        enlargeYoungGeneration(jvm);
+        YoungGeneration.enlargeToLimit(jvm);
         var log = LoggerFactory.getLogger("router");
         if (Jvmti.retransform(jvm, "java/lang/Void")) log.debug("Busy, so the optimising compiler is on");
         else log.warn("This JVM cannot turn its optimising compiler on, so the router will be slower under load.");
-    }
-
-    /** Each young collection scans all busy streams, so there should be few. Only a full one resizes, and a large heap needs none. */
-    private static void enlargeYoungGeneration(HotSpot jvm) {
-        long most = jvm.flag("MaxNewSize").getLong(0);
-        jvm.flag("NewSize").putLong(0, most);
-        if (Runtime.getRuntime().totalMemory() < HEAP_TO_YOUNG * most) System.gc();
     }
 }

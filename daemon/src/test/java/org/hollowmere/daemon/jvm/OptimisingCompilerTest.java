@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reads what a second JVM compiles, with the shipped options. That JVM waits for each compilation, so no timing matters. */
 class OptimisingCompilerTest {
@@ -23,6 +25,7 @@ class OptimisingCompilerTest {
             System.out.println("released");
             OptimisingCompiler.release();
             for (int i = 0; i < 100_000; i++) hot(i);
+            System.out.println("heap of " + (Runtime.getRuntime().totalMemory() >> 20));
         }
 
         static void hot(int number) {
@@ -51,7 +54,23 @@ class OptimisingCompilerTest {
         assertThat(levelsWith("-XX:TieredStopAtLevel=1")).containsExactly("1", "released");
     }
 
+    @ParameterizedTest
+    @CsvSource({"3072, 96", "448, 14"})
+    void aBusyRoutersYoungGenerationIsAFixedPartOfItsLargestHeap(int largestMib, int youngMib) throws Exception {
+        String output = outputWith("-Xmx" + largestMib + "m");
+        int heapMib = Integer.parseInt(output.replaceAll("(?s).*heap of (\\d+).*", "$1"));
+        assertThat(heapMib).isBetween(youngMib * 9 / 10, youngMib + 10);
+    }
+
     private static List<String> levelsWith(String option) throws Exception {
+        return EVENT.matcher(outputWith(option))
+                .results()
+                .map(event -> event.group(1) != null ? event.group(1) : event.group(2))
+                .distinct()
+                .toList();
+    }
+
+    private static String outputWith(String option) throws Exception {
         Process jvm = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "@jvm/router.options",
@@ -67,10 +86,6 @@ class OptimisingCompilerTest {
                 .start();
         String output = new String(jvm.getInputStream().readAllBytes(), UTF_8);
         assertThat(jvm.waitFor()).as(output).isZero();
-        return EVENT.matcher(output)
-                .results()
-                .map(event -> event.group(1) != null ? event.group(1) : event.group(2))
-                .distinct()
-                .toList();
+        return output;
     }
 }

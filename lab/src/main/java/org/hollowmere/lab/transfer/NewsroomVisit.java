@@ -38,6 +38,7 @@ public final class NewsroomVisit {
     /** They include those that {@code tip} ships with. */
     static List<String> jvmOptions(Via via, Payload payload) {
         var options = new ArrayList<>(List.of("-D" + VIA + "=" + via.name(), "-D" + BYTES + "=" + payload.length()));
+        options.add("@" + LocalRouter.launcher().resolveSibling("daemon/jvm/command.options"));
         if (via == Via.TIP) options.add("@" + LocalRouter.launcher().resolveSibling("daemon/jvm/source.options"));
         return options;
     }
