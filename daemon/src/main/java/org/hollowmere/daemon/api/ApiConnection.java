@@ -64,6 +64,7 @@ final class ApiConnection implements LongLines.Connection {
         this.onClosed = onClosed;
         this.longLines = longLines;
         outputQueue = new OutputQueue(services.arrivals(), this::scheduleIo);
+        outputQueue.setAtomicBytes(OutputQueue.atomicBytesOf(channel));
         session = new ApiSession(
                 services, outputQueue, waitingSends, this::scheduleIo, this::hangUp, this::hasInputEnded);
         keepalive = loop.timer(() -> outputQueue.add(Json.object("event", "keepalive")));
