@@ -261,6 +261,7 @@ Written by `scripts/journal-index`.
 - [Dead cards were blamed on a firewall](dead-cards-are-blamed-on-a-firewall.md)
 - [Cards of dead relays can leave a source only the lowest two as guards](dead-cards-leave-two-guards.md)
 - [A mailbox whose hosts are dead blames congestion, and answers 56 s after a restart](dead-hosts-called-congested.md)
+- [While a hot address is down, its senders' lookups take a quarter of the network's bytes](dead-hot-address-floods-its-replicas.md)
 - [The console blamed the network's size for a dead line](dead-line-blamed-on-size.md)
 - [A wait for a dead peer was put down to our own line](dead-peer-is-blamed-on-the-line.md)
 - [A dead peer with many streams held up the whole router](dead-peer-stalls-the-router.md)

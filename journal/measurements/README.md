@@ -27,6 +27,7 @@ Written by `scripts/journal-index`.
 - [On real machines](real-machines.md)
 - [Real processes after `15ca741`](real-processes-after-15ca741.md)
 - [`unsteady` and `everyday` on real processes](real-processes-unsteady.md)
+- [Rehearsing with the hot addresses' full load](rehearsal-with-hot-addresses.md)
 - [Scale](scale.md)
 - [Every scenario after the work on changing lines, crowds and hosting ranges](scenarios-after-15ca741.md)
 - [Every scenario, after the redesign of traffic control](scenarios-after-the-redesign.md)

@@ -59,9 +59,9 @@ class DeadHotKeyTest {
         long known = celebrity.published.getLast().version();
         network.cutOff.add(host.endpoint);
         network.run(26_000);
-        assertThat(requestsPerLookup(known)).as("for news").isLessThan(2.8);
+        assertThat(requestsPerLookup(known)).as("for news").isLessThan(1.5);
         assertThat(allAsk(NO_VERSION).failures).hasSize(readers.size()).containsOnly(Reason.NO_RECORD);
-        assertThat(requestsPerLookup(NO_VERSION)).as("after a verdict").isLessThan(2.8);
+        assertThat(requestsPerLookup(NO_VERSION)).as("after a verdict").isLessThan(1.5);
 
         App returned = network.relays.getLast().host(celebrity.keys);
         network.runUntil(() -> !returned.replicas.isEmpty());
@@ -87,6 +87,24 @@ class DeadHotKeyTest {
         assertThat(allAsk(NO_VERSION).versions)
                 .hasSameSizeAs(readers)
                 .containsOnly(returned.leaseSet().version());
+    }
+
+    /** Such a reader sends one request at a time. */
+    @Test
+    void aReaderWhoseRepliesAreLateSparesTheReplicasToo() {
+        Machine slow = network.join(network.bootstrap());
+        App reader = slow.hostUnpublished();
+        network.uplinkDelays.put(slow.endpoint, 1_300);
+        for (int round = 0; round < 12; round++)
+            ask(reader, celebrity.published.getLast().version());
+        network.cutOff.add(host.endpoint);
+        network.run(26_000);
+        for (int round = 0; round < 10; round++) allAsk(NO_VERSION);
+
+        long before = requests();
+        assertThat(ask(reader, NO_VERSION).failures).containsExactly(Reason.NO_RECORD);
+        network.run(3_000);
+        assertThat(requests() - before).isLessThan(4);
     }
 
     @Test
@@ -150,6 +168,13 @@ class DeadHotKeyTest {
             assertThat(allAsk(newerThan).failures).hasSize(readers.size()).containsOnly(Reason.NO_RECORD);
         }
         return (double) (requests() - before) / (rounds * readers.size());
+    }
+
+    private Answers ask(App reader, long newerThan) {
+        var answers = new Answers();
+        reader.destination().resolve(address, newerThan, answers);
+        network.runUntil(() -> answers.count() == 1);
+        return answers;
     }
 
     private Answers allAsk(long newerThan) {
