@@ -2,7 +2,7 @@
 
     Findings: K39
     Status: open
-    Test: FalseDenialTest.norIsAPersonOnTheLargerSide (expected to fail)
+    Test: FalseDenialTest.norIsAPersonOnTheLargerSide, and norAfterTenMinutesThere (expected to fail)
     Found by: a model reading the documents and the journal, at bac96f4a
 
 A network is cut into equal halves, and both go on working. For ten minutes each half's floodfills are unsure. Then they take the others for dead, and deny addresses that are online on the other side. Nothing is lost: such a message fails as `not_delivered`, and could not have been delivered.
@@ -27,3 +27,7 @@ That ends when the table has grown past half again, by promotion too, when the f
 **The smaller side is wrong too,** which is why this is open again. The checker had left out every reader that was cut off. Without that excuse, `chaos` with 60 routers has 131 denials of published addresses, about a minute into a partition of 30% of the routers. No floodfill had restarted.
 
 **Messages are cured, and people who wait are not.** [A message now waits for a record](../decisions/silence-proves-nothing.md) for its whole time, and arrives if the cut ends by then. A ping on the larger side is still told `not_found`, and so is a message whose time runs out first. `Census` has taken over `MinorityDetector`'s rule.
+
+**The larger side is now right for ten minutes.** In [a rehearsal](../measurements/rehearsal-with-hot-addresses.md#the-first), Asia was cut off for 61 s, and its addresses were denied over 200 times in the 20 s after it was back.
+The objection to a longer memory had gone: a message to an absent address takes 52 s in any case. So a floodfill that has lost more of its table at once than `Census` tolerates is not sure until they are back, or ten minutes have passed.
+For that long after a real mass failure, a ping to an offline address says `timeout` after 10 s, and not `not_found` after two. A cut that takes under a 32nd of a large table is still not seen.

@@ -130,9 +130,14 @@ final class FalseDenialTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/not-found-in-a-partition.md", withExceptions = AssertionError.class)
     void norIsAPersonOnTheLargerSide() throws Refused {
         assertNotDeniedAcrossACut(Caller.PERSON, 3, 150_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/not-found-in-a-partition.md", withExceptions = AssertionError.class)
+    void norAfterTenMinutesThere() throws Refused {
+        assertNotDeniedAcrossACut(Caller.PERSON, 3, 800_000);
     }
 
     /** The owner's renewals are stale when they arrive, as those of the busiest router are on full cores. */

@@ -7,8 +7,8 @@ import org.hollowmere.core.time.Timers;
 
 /**
  * Tells from the size of a table whether owners can be expected to have the same one. They may not if many floodfills have
- * just come or gone, or if this is not the larger side of a partition. The latter is the majority rule of a quorum system,
- * with the largest recent table as the membership.
+ * just come, or if many have gone at once, since that may be a partition. The larger side waits for them for ten minutes. The
+ * smaller waits for a day, by the majority rule of a quorum system, with the largest recent table as the membership.
  */
 final class Census {
     /** After this, a majority takes the floodfills that are still missing for dead. */
@@ -26,8 +26,10 @@ final class Census {
     private final long filledAt;
     private final ExpiringMap<Integer, Boolean> recentSizes;
     private final ExpiringMap<Integer, Boolean> settledSizes;
+    private final ExpiringMap<Integer, Boolean> sizesBeforeLosses;
     private int fewest = Integer.MAX_VALUE;
     private int most;
+    private int expected;
     private int membership;
     private long majorityAt;
 
@@ -36,6 +38,7 @@ final class Census {
         filledAt = timers.now() + FILLING_MILLIS;
         recentSizes = new ExpiringMap<>(timers, Replication.SETTLING_MILLIS, MAX_SIZES);
         settledSizes = new ExpiringMap<>(timers, MEMBERSHIP_MILLIS, MAX_SIZES);
+        sizesBeforeLosses = new ExpiringMap<>(timers, MEMBERSHIP_MILLIS, MAX_SIZES);
     }
 
     void count(int subnets) {
@@ -43,6 +46,8 @@ final class Census {
         recentSizes.put(subnets, true);
         fewest = Collections.min(recentSizes.keys());
         most = Collections.max(recentSizes.keys());
+        if (most - subnets > tolerated(subnets)) sizesBeforeLosses.put(most, true);
+        expected = sizesBeforeLosses.keys().stream().reduce(most, Math::max);
         if (isMinority(subnets) && timers.now() - majorityAt < LONGEST_PARTITION_MILLIS) return;
         majorityAt = timers.now();
         settledSizes.put(fewest, true);
@@ -55,7 +60,7 @@ final class Census {
 
     /** As {@link #isSteady}, but the table may have grown. */
     boolean isComplete(int subnets) {
-        return most - subnets <= tolerated(subnets) && !isMinority(subnets);
+        return expected - subnets <= tolerated(subnets) && !isMinority(subnets);
     }
 
     /** Two of eight replicas may change unseen. In a large table, a larger change is seldom all near one key. */

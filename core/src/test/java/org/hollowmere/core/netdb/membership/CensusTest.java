@@ -16,16 +16,26 @@ class CensusTest {
 
     @ParameterizedTest
     @CsvSource({"6, 1", "12, 2", "96, 2", "2400, 72"})
-    void aSmallChangeIsToleratedAndALargerOneUntilOwnersKnowOfIt(int subnets, int tolerated) {
+    void aSmallChangeIsToleratedAndALargerLossForTenMinutesIsNot(int subnets, int tolerated) {
         count(subnets, 60_000);
         assertThat(census.isSteady(subnets - tolerated)).isTrue();
         int fewer = subnets - tolerated - 1;
         assertThat(census.isSteady(fewer)).isFalse();
 
-        count(fewer, Replication.SETTLING_MILLIS - 2 * ROUND_MILLIS);
+        count(fewer, 600_000);
         assertThat(census.isSteady(fewer)).isFalse();
-        count(fewer, 3 * ROUND_MILLIS);
+        count(fewer, Replication.SETTLING_MILLIS + 2 * ROUND_MILLIS);
         assertThat(census.isSteady(fewer)).isTrue();
+    }
+
+    @Test
+    void aTableIsSteadyOnceOwnersKnowThatTheLostAreBack() {
+        count(2_400, 60_000);
+        count(2_000, 100_000);
+        count(2_380, Replication.SETTLING_MILLIS - 2 * ROUND_MILLIS);
+        assertThat(census.isSteady(2_380)).isFalse();
+        count(2_380, 3 * ROUND_MILLIS);
+        assertThat(census.isSteady(2_380)).isTrue();
     }
 
     @Test
