@@ -53,6 +53,8 @@ public final class Destinations implements Opener {
     /** The addresses that are published. */
     private final Set<Seed> places = new HashSet<>();
 
+    private final CrowdRest rest = new CrowdRest();
+
     private int maxAddresses = RouterConfig.SHARED_MEMORY;
     private boolean stopping;
 
@@ -92,6 +94,11 @@ public final class Destinations implements Opener {
     /** As in {@link RouterConfig}. */
     public void limitAddresses(int count) {
         maxAddresses = count;
+    }
+
+    /** See {@link CrowdRest#takeMillis}. */
+    long takeRestMillis() {
+        return rest.takeMillis();
     }
 
     /** Takes one of the limited places for published addresses. */
@@ -226,6 +233,7 @@ public final class Destinations implements Opener {
 
         @Override
         public void onMessage(Stream stream, long seq, Message message, long deadline) {
+            rest.onMessage(known.size());
             if (hidden.contains(stream) || late.contains(stream)) return;
             // The core has checked by the clock of this turn, but the process may have been frozen since that was read.
             if (hasPassed.test(deadline)) {
