@@ -16,6 +16,10 @@ public final class OptimisingCompiler {
     private static final long QUICK_ONLY = 1;
     private static final long BOTH = 4;
 
+    // Under half of the JVM's own limits. That halves the compiling, which must be done while the thread is busy.
+    private static final long INLINE_CODE_BYTES = 1_000;
+    private static final long INLINE_BYTECODES = 150;
+
     /** With less, the machine may not have the 50 MB that compiling takes beside the heap. */
     private static final long LEAST_HEAP_BYTES = 320 << 20;
 
@@ -64,6 +68,8 @@ public final class OptimisingCompiler {
         if (!held) return;
         held = false;
         var jvm = new HotSpot();
+        jvm.flag("InlineSmallCode").putLong(0, INLINE_CODE_BYTES);
+        jvm.flag("FreqInlineSize").putLong(0, INLINE_BYTECODES);
         jvm.flag(LEVEL).putLong(0, BOTH);
         YoungGeneration.enlargeToLimit(jvm);
         var log = LoggerFactory.getLogger("router");
