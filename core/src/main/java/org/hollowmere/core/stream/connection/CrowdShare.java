@@ -1,6 +1,8 @@
 package org.hollowmere.core.stream.connection;
 
 import org.hollowmere.core.garlic.PreKey;
+import org.hollowmere.core.time.OutcomeDeadline;
+import org.hollowmere.core.time.Timers;
 
 /** The share of new streams that an address admits while its open ones wait for {@link Grants}. Those come first. */
 final class CrowdShare {
@@ -16,12 +18,26 @@ final class CrowdShare {
     private static final double MOST_STEP = 30;
     private static final double MOST_GROWTH = 0.6;
 
-    private double share = PreKey.FULL_SHARE;
+    /** From this queue in its tunnels, all that the address took on would be at the cost of what is already accepted. */
+    private static final long CLOSED_FROM_MILLIS = 3_000;
 
-    int review(long waitMillis) {
+    private double share = PreKey.FULL_SHARE;
+    private long backlogSince = Timers.NEVER;
+    private boolean closed;
+
+    /** No honest backlog outlasts its messages, so a queue that does cannot keep the address closed. */
+    int review(long grantWaitMillis, long queueMillis, long now) {
+        if (queueMillis >= CLOSED_FROM_MILLIS) backlogSince = Math.min(backlogSince, now);
+        else if (queueMillis < CLOSED_FROM_MILLIS / 2) backlogSince = Timers.NEVER;
+        closed = backlogSince != Timers.NEVER && now - backlogSince < OutcomeDeadline.HAND_OVER_WITHIN_MILLIS;
+        long waitMillis = grantWaitMillis + 2 * queueMillis;
         double aim = PreKey.FULL_SHARE * StrictMath.pow(2, -Math.max(0, waitMillis - HARMLESS_MILLIS) / HALVING_MILLIS);
         share = Math.clamp(aim, PreKey.MIN_SHARE, share + Math.min(MOST_STEP, MOST_GROWTH * share));
-        return (int) share;
+        return closed ? PreKey.CLOSED : (int) share;
+    }
+
+    boolean isClosed() {
+        return closed;
     }
 
     boolean isFull() {

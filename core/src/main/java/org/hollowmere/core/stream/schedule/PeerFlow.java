@@ -104,6 +104,7 @@ public final class PeerFlow {
     }
 
     public void onSent(Lane lane, Tunnel.Outbound tunnel, Lease lease, int bytes) {
+        grants.onSent();
         if (lane != Lane.TRANSFERS) {
             overtaking.take();
             return;

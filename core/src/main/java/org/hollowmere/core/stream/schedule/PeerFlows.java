@@ -64,10 +64,15 @@ public final class PeerFlows {
         return flow;
     }
 
-    /** The peer's lease set admits only some new streams, which bears out a gateway that has called it behind. */
-    public void onLimitStated(PeerKey peer) {
+    /** The peer's lease set has this share. */
+    public void onShare(PeerKey peer, int share) {
         PeerFlow flow = find(peer);
-        if (flow != null && flow.grants.isCrowded()) flow.grants.onConfirmed();
+        if (flow != null) flow.grants.onShare(share);
+    }
+
+    public boolean isBehind(PeerKey peer) {
+        PeerFlow flow = find(peer);
+        return flow != null && flow.grants.isBehind();
     }
 
     public boolean isAnyHeld() {

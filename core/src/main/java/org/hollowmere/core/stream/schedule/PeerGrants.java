@@ -1,6 +1,8 @@
 package org.hollowmere.core.stream.schedule;
 
 import java.util.LinkedHashSet;
+import java.util.List;
+import org.hollowmere.core.garlic.PreKey;
 import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timers;
 
@@ -30,10 +32,16 @@ public final class PeerGrants {
     private int saved;
     private long newestSentAt = Long.MIN_VALUE;
     private long newestRoundTrip;
+    private long lastSentAt = Long.MIN_VALUE;
+
+    /** When the first datagram left that is newer than all that were answered. */
+    private long unansweredSince = Timers.NEVER;
+
     private long reportedAt = Long.MIN_VALUE;
     private long crowdedUntil = Long.MIN_VALUE;
     private long behindUntil = Long.MIN_VALUE;
     private long confirmedUntil = Long.MIN_VALUE;
+    private long closedUntil = Long.MIN_VALUE;
 
     PeerGrants(Timers timers) {
         this.timers = timers;
@@ -51,8 +59,19 @@ public final class PeerGrants {
         saved = 0;
     }
 
+    /** That of the peer's lease set. One that admits only some new streams bears out a gateway that has called it behind. */
+    void onShare(int share) {
+        if (share < PreKey.FULL_SHARE && isCrowded()) onConfirmed();
+        closedUntil = share == PreKey.CLOSED ? confirmedUntil : Long.MIN_VALUE;
+    }
+
+    /** If so, the peer is reading a backlog, and is sent nothing that it has not granted. */
+    private boolean isClosed() {
+        return timers.now() < closedUntil;
+    }
+
     /** The peer says so itself, by a pause or in its lease set. */
-    public void onConfirmed() {
+    void onConfirmed() {
         confirmedUntil = timers.now() + CONFIRMED_MILLIS;
         behindUntil = Math.max(behindUntil, confirmedUntil);
     }
@@ -64,18 +83,27 @@ public final class PeerGrants {
 
     /** If so, messages are accepted only in turns. */
     boolean isBehind() {
-        return paused > 0 || timers.now() < behindUntil;
+        return paused > 0 || timers.now() < behindUntil();
+    }
+
+    void onSent() {
+        lastSentAt = timers.now();
+        unansweredSince = Math.min(unansweredSince, lastSentAt);
     }
 
     /** A datagram that was sent then has been acknowledged. */
     public void onArrived(long sentAt) {
         if (sentAt < newestSentAt) return;
+        boolean wasBehind = isBehind();
         newestSentAt = sentAt;
         newestRoundTrip = timers.now() - sentAt;
+        unansweredSince = lastSentAt > sentAt ? lastSentAt : Timers.NEVER;
+        if (wasBehind && !isBehind()) List.copyOf(waiting).forEach(StreamTurn::wake);
     }
 
     /** Until when a datagram is taken to be in the peer's queue. One that later ones have left far behind is in a slow tunnel. */
     public long queuedUntil(long sentAt) {
+        if (isClosed()) return closedUntil;
         long longest =
                 newestSentAt > sentAt ? Math.min(3 * newestRoundTrip, LONGEST_QUEUE_MILLIS) : LONGEST_QUEUE_MILLIS;
         return Math.min(confirmedUntil, sentAt + longest);
@@ -85,8 +113,10 @@ public final class PeerGrants {
         return confirmedUntil;
     }
 
+    /** A crowded peer that is late counts as behind until it answers. Its gateways would say so only a second or two later. */
     long behindUntil() {
-        return behindUntil;
+        boolean isLate = engaged > 0 && timers.now() - newestRoundTrip * 5 / 4 > unansweredSince;
+        return isLate ? Math.max(behindUntil, crowdedUntil) : behindUntil;
     }
 
     boolean wasReportedSince(long time) {
@@ -113,14 +143,14 @@ public final class PeerGrants {
     /** A stream is no longer engaged, and has earned so many turns. */
     void release(int turns) {
         assert engaged > 0;
-        engaged--;
+        if (--engaged == 0) unansweredSince = Timers.NEVER;
         saved = isBehind() ? Math.min(saved + turns, MOST_SAVED) : 0;
         dispatch();
     }
 
     /** With none engaged no answer would come, so one message may go without a grant. */
     private void dispatch() {
-        while (!waiting.isEmpty() && (saved > 0 || engaged == 0)) {
+        while (!waiting.isEmpty() && (saved > 0 || (engaged == 0 && !isClosed()))) {
             boolean granted = saved > 0;
             if (granted) saved--;
             waiting.removeFirst().onTurn(granted);

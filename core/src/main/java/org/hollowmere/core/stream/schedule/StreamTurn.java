@@ -119,6 +119,10 @@ public final class StreamTurn {
         wake.run();
     }
 
+    void wake() {
+        wake.run();
+    }
+
     private boolean isInTurn() {
         return state == State.IN_TURN || (state == State.SENT && bytesLeft > 0 && timers.now() == since);
     }

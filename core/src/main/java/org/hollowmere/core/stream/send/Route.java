@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream.send;
 
+import java.util.List;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.stream.receive.PendingAcks;
 import org.hollowmere.core.stream.schedule.SendScheduler;
@@ -44,6 +45,10 @@ final class Route {
         this.lease = lease;
         this.nackTarget = nackTarget;
         this.lastUsed = now;
+    }
+
+    boolean isAmong(List<Lease> leases) {
+        return leases.stream().anyMatch(other -> isSame(lease, other));
     }
 
     /**

@@ -87,12 +87,15 @@ final class SessionInitPacer {
         return refusedAt;
     }
 
-    /** Returns whether the peer has added leases, which ends a backoff. */
-    boolean onLookedUp(LeaseSet found, long waitingSince, int work) {
+    /**
+     * Returns whether the peer has added leases, which ends a backoff. A session init that {@code isQueued} at the peer will be
+     * read, so failing its stream would only waste that work.
+     */
+    boolean onLookedUp(LeaseSet found, long waitingSince, int work, boolean isQueued) {
         PreKey terms = found.preKey();
         peerLimits = terms.effort() > 0 || terms.share() < PreKey.FULL_SHARE;
         if (peerLimits && rank == NOT_DRAWN) rank = env.random().nextInt(PreKey.FULL_SHARE);
-        if (isAdmitted(terms, work)) unbar();
+        if (isAdmitted(terms, work) || (isQueued && terms.effort() == 0)) unbar();
         else bar(waitingSince, terms.effort() > 0 && terms.effort() <= PreKey.AFFORDABLE_EFFORT);
         boolean grown = leases > 0 && found.leases().size() > leases;
         leases = found.leases().size();

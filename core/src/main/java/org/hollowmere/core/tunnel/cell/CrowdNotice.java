@@ -4,7 +4,7 @@ import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
 
 /**
- * The word of an inbound tunnel's owner that a crowd takes much of its thread, and that it gives that crowd turns. It changes no
+ * The word of an inbound tunnel's owner that a crowd fills its thread, and that it gives that crowd turns. It changes no
  * reservation. It travels outward as an {@link Onion} with nothing inside. So no hop can forge, repeat or mark one.
  */
 public final class CrowdNotice {

@@ -2,7 +2,7 @@ package org.hollowmere.core.tunnel.cell;
 
 /** What became of a datagram beyond the end of our outbound tunnel. A hint only: a hostile relay can invent one. */
 public enum Nack {
-    /** The gateway or floodfill does not answer. */
+    /** The gateway or floodfill does not answer, or the floodfill asks to be left alone. */
     UNREACHABLE,
     /** The gateway has no such tunnel, or the floodfill no such record. */
     UNKNOWN,

@@ -2,10 +2,16 @@ package org.hollowmere.core.tunnel.client;
 
 /** A destination's inbound tunnels taken together, for when its own thread cannot keep up with them. */
 public interface Intake {
+    /**
+     * Below this, the thread empties its socket and sleeps, so no queue is for it. Its use counts waits for a core, and wake-ups
+     * that more load would share, so one that seems three quarters full may well take three times as much.
+     */
+    double FULL_THREAD = 0.95;
+
     /** How full the router's thread is, from 0 to 1, if it works largely for these tunnels. Otherwise 0. */
     double threadUse();
 
-    /** The median of the queues that they have just reported, or the thread's own lag if that is longer. */
+    /** The mean of the queues that they have just reported, without the worst eighth. Or that in our socket, if it is longer. */
     long queueMillis();
 
     /**
@@ -15,7 +21,7 @@ public interface Intake {
     void limitCredit();
 
     /**
-     * Tells the gateways that a crowd takes much of our thread, and is given turns. For a few seconds they then hold what we cannot
+     * Tells the gateways that a crowd fills our thread, and is given turns. For a few seconds they then hold what we cannot
      * take yet, and tell its senders why. Repeat it for as long as that lasts.
      */
     void announceCrowd();

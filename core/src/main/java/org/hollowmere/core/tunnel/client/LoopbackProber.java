@@ -128,6 +128,9 @@ final class LoopbackProber {
         OwnedTunnel suspect = loop.suspect;
         History history = suspect.probeHistory;
         history.underTest = false;
+        // It is probably behind the backlog of our own crowd.
+        if (suspect.pool.isQueueOurOwn() && (suspect.circuit.inbound ? suspect : loop.partner).queueDelayMillis() > 0)
+            return;
         if (history.passedAt >= loop.sentAt) {
             testPartnerOf(loop);
             return;
