@@ -13,4 +13,4 @@ A live address does not wait so. There a sender's next stream begins only when t
 
 In Python, a reader that followed a cancelled `on_request` could likewise get a later stream before the cancelled handler's message was back. The cancellation now waits for the handlers.
 
-**The cost.** In a mailbox, a sender with a backlog behind a slow handler holds up its own later requests. Nothing on the wire says that one stream continues another, so the last `async` handler of one can still overlap the first of the next.
+**The cost** was that a sender with a backlog behind a slow handler held up its own later requests, [even for ever](two-bots-wait-for-each-other.md). So only the streams of one series wait for each other now.

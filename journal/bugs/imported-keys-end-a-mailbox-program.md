@@ -1,11 +1,13 @@
-# Importing lost keys ends a program that opened its mailbox with `mailbox=True` alone
+# Importing lost keys ended a program that had opened its mailbox with `mailbox=True` alone
 
-    Status: open
-    Test: SendsAndRequestsIT.aMailboxIsOpenedAgainWithWhereItsMailWasKept, which is expected to fail
+    Status: fixed
+    Test: SendsAndRequestsIT.aMailboxIsOpenedAgainWithWhereItsMailWasKept, SendsAndRequestsIT.aMailboxWithHostsWaitsUntilItsRouterHasTheTokenAgain
     Found by: a model testing 54ab48fb, on real processes
 
-A router came back with an empty disk, and the library [waited for its keys](reopened-library-takes-another-address.md). The guide said that it goes on after `hollowmere keys import`. A program that had opened an existing mailbox with neither `hosts` nor `one_copy` ended at that moment, in Python and in Node, with `bad_request`: "A new mailbox must say where its mail is kept". Programs that gave one of them went on, as did live names. The guide now says so.
+A router came back with an empty disk, and the library [waited for its keys](reopened-library-takes-another-address.md). After `hollowmere keys import`, a program that had opened an existing mailbox with neither `hosts` nor `one_copy` ended, in Python and in Node, with `bad_request`: "A new mailbox must say where its mail is kept".
 
-**The cause.** To that router the mailbox is new. The library repeats the program's `open`, and was never told where the mail was kept. It must not guess `one_copy`, since the mail may be at hosts.
+**The cause.** To that router the mailbox is new, and the library only repeated the program's `open`.
 
-**What is left to try.** The reply to `open` could say where the mail is kept, and the libraries could repeat that, as they do `publish`. The test asks this of a scripted router, for one copy. For hosts, the reply would have to give the program their token.
+**The cure.** A mailbox that had no drop had one copy, so after that refusal the library asks for one. For a mailbox with hosts it logs the router's hint, and waits until somebody has opened the mailbox with its token.
+
+**The cost.** With hosts, that is one more step for the operator. The reply to `open` could have given the library the token, but then whoever may use the socket, or reads a program's log, would have it too.

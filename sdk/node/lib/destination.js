@@ -7,7 +7,7 @@ import { Failed, HollowmereError, warn } from "./errors.js";
 import { CREDIT, Inbox } from "./inbox.js";
 import { labelOf, questionLabel, questionOf } from "./labels.js";
 import { Letter } from "./letter.js";
-import { Outbox, peerOf } from "./outbox.js";
+import { isDrop, Outbox, peerOf } from "./outbox.js";
 import { Responder } from "./responder.js";
 import { Session } from "./session.js";
 
@@ -104,11 +104,11 @@ export class Destination {
    * @returns {Promise<Message>}
    */
   async request(to, data, { key, timeout = 120_000 } = {}) {
-    if (/^\s*hollowmere:drop:/i.test(to) && !this.#opening.mailbox && !this.#opening.publish) {
+    if (isDrop(peerOf(String(to))) && !this.#opening.mailbox && !this.#opening.publish) {
       throw new Failed("bad_request", "not_delivered", "No answer could come back. Open a mailbox with hosts.");
     }
     const question = letterTo(to, data, key);
-    const label = questionLabel(peerOf(question), key);
+    const label = questionLabel(peerOf(to), key);
     const keyed = question.isDone ? undefined : questionOf(label);
     if (keyed) this.#repeats.set(keyed, label);
     let timer;
@@ -173,15 +173,15 @@ export class Destination {
     return new Session(new Connection((event) => this.#onEvent(event)), this.#outbox, "mailbox" in this.#opening);
   }
 
-  /** @param {Session} session */
-  async #connect(session) {
+  /** @param {Session} session @param {Line} [more] */
+  async #connect(session, more) {
     const { connection } = session;
     this.#dialled = connection;
     let reply;
     try {
       await connection.connect(this.#data);
       this.#inbox.begin(session);
-      reply = await connection.call(this.#opening);
+      reply = await connection.call({ ...this.#opening, ...more });
     } catch (error) {
       connection.close();
       throw error;
@@ -208,18 +208,25 @@ export class Destination {
   }
 
   async #reopen() {
-    let hasWarned = false;
+    let hint = "";
+    /** @type {Line} */
+    let anew = {};
     while (!this.#inbox.isClosed) {
       await sleep(RETRY_MILLIS);
       if (this.#inbox.isClosed) return;
       try {
-        return await this.#connect(this.#newSession());
+        return await this.#connect(this.#newSession(), anew);
       } catch (error) {
         if (!(error instanceof HollowmereError)) throw error;
-        if (error.code === "wrong_keys") {
-          // A program that ended here might be started again, with new keys.
-          if (!hasWarned) warn(`The address stays offline until its keys are back: ${error.hint}`);
-          hasWarned = true;
+        // A router that has lost its disk has no keys, and then does not know where the mail is kept.
+        const { mailbox, hosts, one_copy } = { ...this.#opening, ...anew };
+        const isUnplaced = error.code === "bad_request" && mailbox && hosts === undefined && !one_copy;
+        if (isUnplaced && !this.drop) {
+          anew = { one_copy: true };
+        } else if (isUnplaced || error.code === "wrong_keys") {
+          // A program that ended might be given new keys.
+          if (hint !== error.hint) warn(`The address stays offline until it is restored: ${error.hint}`);
+          hint = error.hint;
         } else if (!PASSING_ERRORS.includes(error.code)) {
           this.#end(error);
         }

@@ -1,6 +1,6 @@
 /**
  * A binary heap of streams, with the one whose message arrived first on top.
- * @typedef {{number: number, streamId: string}} Turn
+ * @typedef {{number: number, streamId: string, series?: string}} Turn
  */
 export class Heap {
   /** @type {Turn[]} */ #turns = [];

@@ -12,7 +12,8 @@ import { Tally } from "./tally.js";
 
 /**
  * A message, with what only the library needs of it. `number` counts arrivals, and `sentAt` is by `performance.now`.
- * @typedef {{message: Message, session: Session, number: number, size: number, sentAt: number}} Arrival
+ * `series` is the same for the streams of a mailbox that continue each other: a peer's sends, or its answers to one stream.
+ * @typedef {{message: Message, session: Session, number: number, size: number, sentAt: number, series?: string}} Arrival
  */
 
 export const CREDIT = 4 << 20;
@@ -88,7 +89,9 @@ export class Inbox {
     const size = message.data.length + BYTES_PER_MESSAGE;
     this.#credit -= size;
     const sentAt = performance.now() - (event.age ?? 0);
-    return { message, session: this.session, number: ++this.#arrivals, size, sentAt };
+    const isContinued = this.session.isMailbox && (event.in_series || message.answers !== undefined);
+    const series = isContinued ? `${message.sender} ${JSON.stringify(message.answers)}` : undefined;
+    return { message, session: this.session, number: ++this.#arrivals, size, sentAt, series };
   }
 
   /** @param {Arrival} arrival @param {boolean} isAwaited */
@@ -124,7 +127,7 @@ export class Inbox {
     const streamId = this.#nextStream();
     if (streamId === undefined) return undefined;
     this.#lent.add(streamId);
-    return this.#streams.get(streamId)?.peek()?.message;
+    return this.#streams.get(streamId)?.peek();
   }
 
   /**

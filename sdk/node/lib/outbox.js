@@ -2,6 +2,7 @@ import { DISCONNECTED } from "./connection.js";
 import { Failed } from "./errors.js";
 import { isOurs, newLabel } from "./labels.js";
 import { Lane, SendQueue } from "./send-queue.js";
+import { Series } from "./series.js";
 
 /** @import { Connection, Line } from "./connection.js" */
 /** @import { Letter } from "./letter.js" */
@@ -9,6 +10,8 @@ import { Lane, SendQueue } from "./send-queue.js";
 const RECONNECT_MILLIS = 60_000;
 // Of our streams that only wait for a late answer, and of those that carry answers. A connection may have only so many.
 const MAX_LINGERING = 1024;
+// Of the peers whose last messages have an unknown fate.
+const MAX_IN_DOUBT = 65_536;
 // Refusals that leave a stream as it was.
 const MISTAKES = ["bad_request", "bad_address", "too_large"];
 const CUT_OFF = { event: "failed", outcome: "unknown", reason: "disconnected" };
@@ -27,12 +30,19 @@ export class Outbox {
   /** @type {Set<Lane>} */ #lingeringQuestions = new Set();
   /** @type {Set<Lane>} */ #lingeringAnswers = new Set();
   /** @type {Map<string, {lane: Lane, letter: Letter}>} */ #accepted = new Map();
+  /** @type {Map<string, Series>} By peer, until a later message has its receipt. */ #inDoubt = new Map();
   /** @type {NodeJS.Timeout | undefined} */ #patience;
 
   /** @param {Letter} letter */
   send(letter) {
-    const peer = peerOf(letter);
-    this.#add(this.#lanes.get(`send ${peer}`) ?? this.#newLane(`send ${peer}`, peer, newLabel()), letter);
+    const peer = peerOf(letter.fields.to);
+    let lane = this.#lanes.get(`send ${peer}`);
+    if (!lane) {
+      lane = this.#newLane(`send ${peer}`, peer, newLabel());
+      lane.series = this.#inDoubt.get(peer) ?? new Series();
+      lane.series.beginStream();
+    }
+    this.#add(lane, letter);
   }
 
   /**
@@ -40,7 +50,7 @@ export class Outbox {
    * @param {string} label @param {Letter} letter
    */
   ask(label, letter) {
-    this.#add(this.#newLane(`ask ${label}`, peerOf(letter), label), letter);
+    this.#add(this.#newLane(`ask ${label}`, peerOf(letter.fields.to), label), letter);
   }
 
   /**
@@ -91,7 +101,7 @@ export class Outbox {
     this.#connection = undefined;
     this.#closed = forGood;
     this.#queue.setWindow(0);
-    for (const { letter } of this.#accepted.values()) letter.settle(CUT_OFF);
+    for (const { lane, letter } of this.#accepted.values()) this.#settle(lane, letter, CUT_OFF);
     this.#accepted.clear();
     this.#giveUp(); // They must not pass an earlier message whose fate is unknown.
   }
@@ -106,7 +116,7 @@ export class Outbox {
     if (lane.answers && event.event === "delivered" && ("until" in event || lane.label !== lane.answers)) {
       this.#linger(lane); // We opened its stream. One that the asker opened is the asker's to close.
     }
-    letter.settle(event);
+    this.#settle(lane, letter, event);
     lane.unsettled--;
     if (event.event === "failed") this.#endStream(lane, event.reason);
     this.#proceed(lane);
@@ -160,7 +170,8 @@ export class Outbox {
     if (lane.waiting.length === 0) return this.#forgetIfDone(lane);
     // Any sooner, the next stream could overtake the last.
     if (lane.hasEnded && lane.unsettled === 0) {
-      if (lane.answers || lane.isForSends) lane.label = newLabel(lane.isResponse);
+      lane.series?.beginStream();
+      if (lane.answers || lane.series) lane.label = newLabel(lane.isResponse);
       this.#lingeringLike(lane).delete(lane);
       lane.hasEnded = lane.isOpen = false;
       this.#byLabel.set(lane.label, lane);
@@ -187,7 +198,10 @@ export class Outbox {
       return;
     }
     const answers = lane.answers === lane.label ? undefined : lane.answers;
-    const request = { op: "send", stream: lane.label, ...letter.fields, answers, data: letter.base64 };
+    const series = lane.isOpen ? undefined : lane.series;
+    const request = { op: "send", stream: lane.label, ...letter.fields, answers, series, data: letter.base64 };
+    // At an address, a resend may be confirmed because its original is there.
+    lane.series?.onWritten(letter.fields.key === undefined || isDrop(lane.peer));
     lane.unsettled++;
     this.#queue.onWritten(lane, letter);
     this.#connection.write(request, this.#onReply.bind(this, lane, letter));
@@ -208,12 +222,24 @@ export class Outbox {
       lane.hasEnded = true;
       this.#byLabel.delete(lane.label);
     } else if (reply === DISCONNECTED) {
-      letter.settle(CUT_OFF);
+      this.#settle(lane, letter, CUT_OFF);
     } else {
       letter.fail(new Failed(reply.error, "not_delivered", reply.hint));
     }
     if (!MISTAKES.includes(reply.error)) this.#endStream(lane, reply.error);
     this.#proceed(lane);
+  }
+
+  /** @param {Lane} lane @param {Letter} letter @param {Line} outcome */
+  #settle({ series, peer }, letter, outcome) {
+    letter.settle(outcome);
+    if (series && outcome.event === "delivered") {
+      series.onDelivered(outcome.seq);
+      this.#inDoubt.delete(peer);
+    } else if (series && outcome.outcome === "unknown" && this.#inDoubt.set(peer, series).size > MAX_IN_DOUBT) {
+      const [oldest] = this.#inDoubt.keys();
+      this.#inDoubt.delete(oldest);
+    }
   }
 
   /**
@@ -247,10 +273,15 @@ export class Outbox {
 
 /**
  * White space and capitals do not make another address.
- * @param {Letter} letter
+ * @param {string} to
  */
-export function peerOf(letter) {
-  return letter.fields.to.replace(/\s/g, "").toLowerCase();
+export function peerOf(to) {
+  return to.replace(/\s/g, "").toLowerCase();
+}
+
+/** @param {string} peer */
+export function isDrop(peer) {
+  return peer.startsWith("hollowmere:drop:");
 }
 
 function notConnected() {

@@ -5,6 +5,7 @@ import { Heap } from "./heap.js";
 
 /** @import { Answer, Answers } from "./answers.js" */
 /** @import { Arrival, Inbox } from "./inbox.js" */
+/** @import { Turn } from "./heap.js" */
 /** @import { Message } from "./message.js" */
 
 /** @typedef {(message: Message) => Answer | Promise<Answer>} Handler */
@@ -16,14 +17,14 @@ const SLICE_MILLIS = 10;
 /**
  * Runs a handler for each message: those of one stream in turn, and streams side by side. Senders take turns.
  *
- * A mailbox may hold one sender's messages on several streams, of which each continues the last. So there, one
- * sender's begin in the order of their arrival. A live sender's next stream begins only when the last is settled.
+ * One sender's streams are taken by the arrival of their first message. Those of one series are served as one.
  */
 export class Responder {
   #inbox;
   #answers;
-  /** @type {Map<string, Heap>} Each sender's lent streams that have no handler. */ #turns = new Map();
-  /** @type {Map<string, Set<string>>} And those that have one. */ #busy = new Map();
+  /** @type {Map<string, Heap>} Each sender's lent streams that wait for a handler. */ #turns = new Map();
+  /** @type {Map<string | undefined, Heap>} For each series of which one stream is among those or has a handler, its others. */
+  #behind = new Map();
   #session;
   #inHand = 0;
 
@@ -53,10 +54,10 @@ export class Responder {
     const until = performance.now() + SLICE_MILLIS;
     if (this.#session !== this.#inbox.session) this.#giveBackTurns();
     for (let first; (first = this.#inbox.lendNext()); ) this.#queue(first);
-    for (let streamId; this.#inHand < MAX_IN_HAND && (streamId = this.#nextTurn()) !== undefined; ) {
-      const arrival = this.#inbox.takeLent(streamId);
-      if (arrival) void this.#handle(handler, arrival);
-      else this.#inbox.giveBack(streamId);
+    for (let turn; this.#inHand < MAX_IN_HAND && (turn = this.#nextTurn()); ) {
+      const arrival = this.#inbox.takeLent(turn.streamId);
+      if (arrival) void this.#handle(handler, arrival, turn.series);
+      else this.#giveBack(turn);
       if (performance.now() > until) return true;
     }
     return false;
@@ -65,45 +66,52 @@ export class Responder {
   /** A new connection shows its messages anew. */
   #giveBackTurns() {
     this.#session = this.#inbox.session;
-    for (const streams of this.#turns.values()) for (const { streamId } of streams.takeAll()) this.#inbox.giveBack(streamId);
+    for (const streams of this.#turns.values()) for (const turn of streams.takeAll()) this.#giveBack(turn);
     this.#turns.clear();
+    for (const waiting of this.#behind.values()) for (const { streamId } of waiting.takeAll()) this.#inbox.giveBack(streamId);
   }
 
-  /** @param {Message} message */
-  #queue({ sender, streamId }) {
+  /**
+   * With the rest of its series.
+   * @param {Turn} turn
+   */
+  #giveBack(turn) {
+    for (const { streamId } of [turn, ...(this.#behind.get(turn.series)?.takeAll() ?? [])]) this.#inbox.giveBack(streamId);
+    this.#behind.delete(turn.series);
+  }
+
+  /** @param {Arrival} first */
+  #queue({ message: { sender, streamId }, number, series }) {
+    const waiting = this.#behind.get(series);
+    if (waiting) return waiting.add({ number, streamId, series });
+    if (series) this.#behind.set(series, new Heap());
+    this.#addTurn(sender, { number, streamId, series });
+  }
+
+  /** @param {string} sender @param {Turn} turn */
+  #addTurn(sender, turn) {
     const streams = this.#turns.get(sender) ?? new Heap();
-    streams.add({ number: this.#inbox.firstNumber(streamId), streamId });
+    streams.add(turn);
     this.#turns.set(sender, streams);
   }
 
   #nextTurn() {
     if (!this.#answers.hasRoom()) return undefined;
     for (const [sender, streams] of this.#turns) {
-      if (!this.#mayBegin(sender, streams)) continue;
+      if (!this.#answers.hasRoomFor(sender)) continue;
       this.#turns.delete(sender);
       if (streams.length > 1) this.#turns.set(sender, streams);
-      return streams.take()?.streamId;
+      return streams.take();
     }
     return undefined;
   }
 
-  /** @param {string} sender @param {Heap} streams */
-  #mayBegin(sender, streams) {
-    if (!this.#answers.hasRoomFor(sender)) return false;
-    if (!this.#session.isMailbox) return true;
-    const next = streams.peek()?.number ?? Infinity;
-    for (const streamId of this.#busy.get(sender) ?? []) if (this.#inbox.firstNumber(streamId) < next) return false;
-    return true;
-  }
-
   /**
    * A handler that does not wait has its answer counted before the next one begins.
-   * @param {Handler} handler @param {Arrival} arrival
+   * @param {Handler} handler @param {Arrival} arrival @param {string | undefined} series
    */
-  async #handle(handler, arrival) {
+  async #handle(handler, arrival, series) {
     const { message, session } = arrival;
-    const busy = this.#busy.get(message.sender) ?? new Set();
-    this.#busy.set(message.sender, busy.add(message.streamId));
     this.#inHand++;
     try {
       const result = handler(message);
@@ -113,11 +121,22 @@ export class Responder {
       session.drop(message.streamId, message.seq);
     }
     this.#inHand--;
-    busy.delete(message.streamId);
-    if (busy.size === 0) this.#busy.delete(message.sender);
-    if (this.#inbox.firstNumber(message.streamId) < Infinity) this.#queue(message);
-    else this.#inbox.giveBack(message.streamId);
+    this.#passOn(message, series);
     this.#inbox.wake();
+  }
+
+  /**
+   * To the next message of its stream, or of its series.
+   * @param {Message} finished @param {string | undefined} series
+   */
+  #passOn({ sender, streamId }, series) {
+    const waiting = this.#behind.get(series) ?? new Heap();
+    const number = this.#inbox.firstNumber(streamId);
+    if (number < Infinity) waiting.add({ number, streamId, series });
+    else this.#inbox.giveBack(streamId);
+    const next = waiting.take();
+    if (next) this.#addTurn(sender, next);
+    else this.#behind.delete(series);
   }
 }
 

@@ -2,11 +2,13 @@ import { Queue } from "./queue.js";
 import { Tally } from "./tally.js";
 
 /** @import { Letter } from "./letter.js" */
+/** @import { Series } from "./series.js" */
 
 /** Letters that must arrive in order. They take one stream after another, and never two at once. */
 export class Lane {
   /** @type {string | undefined} The stored stream that it answers. */ answers;
   isResponse = false;
+  /** @type {Series | undefined} Only for sends. */ series;
   /** @type {Letter[]} Refused by a stored stream that had ended before them. */ returned = [];
   /** @type {Queue<Letter>} */ waiting = new Queue();
   /** Letters that are written, and neither accepted nor refused. */ unanswered = 0;
@@ -26,10 +28,6 @@ export class Lane {
   /** It has the label of the stored stream that it answers, which may have ended. */
   get isUntried() {
     return this.label === this.answers && !this.isOpen;
-  }
-
-  get isForSends() {
-    return this.name.startsWith("send ");
   }
 
   get isReady() {

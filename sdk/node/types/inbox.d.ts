@@ -4,7 +4,8 @@
 /** @import { Session } from "./session.js" */
 /**
  * A message, with what only the library needs of it. `number` counts arrivals, and `sentAt` is by `performance.now`.
- * @typedef {{message: Message, session: Session, number: number, size: number, sentAt: number}} Arrival
+ * `series` is the same for the streams of a mailbox that continue each other: a peer's sends, or its answers to one stream.
+ * @typedef {{message: Message, session: Session, number: number, size: number, sentAt: number, series?: string}} Arrival
  */
 export const CREDIT: number;
 /**
@@ -38,7 +39,7 @@ export class Inbox {
     /** For the program, which acknowledges it itself. */
     take(): Message | undefined;
     /** Lends the stream of the next message, which is also the first that `takeLent` gives. */
-    lendNext(): Message | undefined;
+    lendNext(): Arrival | undefined;
     /**
      * Takes the stream's first message, and lends the stream, unless it is lent already.
      * @param {string} streamId
@@ -65,6 +66,7 @@ export class Inbox {
 }
 /**
  * A message, with what only the library needs of it. `number` counts arrivals, and `sentAt` is by `performance.now`.
+ * `series` is the same for the streams of a mailbox that continue each other: a peer's sends, or its answers to one stream.
  */
 export type Arrival = {
     message: Message;
@@ -72,6 +74,7 @@ export type Arrival = {
     number: number;
     size: number;
     sentAt: number;
+    series?: string;
 };
 import type { Session } from "./session.js";
 import type { HollowmereError } from "./errors.js";

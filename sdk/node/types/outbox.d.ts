@@ -1,8 +1,10 @@
 /**
  * White space and capitals do not make another address.
- * @param {Letter} letter
+ * @param {string} to
  */
-export function peerOf(letter: Letter): any;
+export function peerOf(to: string): string;
+/** @param {string} peer */
+export function isDrop(peer: string): boolean;
 /**
  * Takes each letter to its one outcome, in the order of its lane. While the router is away, new ones wait.
  *

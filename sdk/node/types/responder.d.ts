@@ -1,8 +1,7 @@
 /**
  * Runs a handler for each message: those of one stream in turn, and streams side by side. Senders take turns.
  *
- * A mailbox may hold one sender's messages on several streams, of which each continues the last. So there, one
- * sender's begin in the order of their arrival. A live sender's next stream begins only when the last is settled.
+ * One sender's streams are taken by the arrival of their first message. Those of one series are served as one.
  */
 export class Responder {
     /** @param {Inbox} inbox @param {Answers} answers */

@@ -1,10 +1,12 @@
 /** @import { Letter } from "./letter.js" */
+/** @import { Series } from "./series.js" */
 /** Letters that must arrive in order. They take one stream after another, and never two at once. */
 export class Lane {
     /** @param {string} name @param {string} peer @param {string} label of its present stream */
     constructor(name: string, peer: string, label: string);
     /** @type {string | undefined} The stored stream that it answers. */ answers: string | undefined;
     isResponse: boolean;
+    /** @type {Series | undefined} Only for sends. */ series: Series | undefined;
     /** @type {Letter[]} Refused by a stored stream that had ended before them. */ returned: Letter[];
     /** @type {Queue<Letter>} */ waiting: Queue<Letter>;
     /** Letters that are written, and neither accepted nor refused. */ unanswered: number;
@@ -18,7 +20,6 @@ export class Lane {
     label: string;
     /** It has the label of the stored stream that it answers, which may have ended. */
     get isUntried(): boolean;
-    get isForSends(): boolean;
     get isReady(): boolean;
 }
 /**
@@ -43,5 +44,6 @@ export class SendQueue {
     clear(): void;
     #private;
 }
+import type { Series } from "./series.js";
 import type { Letter } from "./letter.js";
 import { Queue } from "./queue.js";

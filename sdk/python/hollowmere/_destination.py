@@ -10,7 +10,7 @@ from hollowmere._inbox import CREDIT, Inbox
 from hollowmere._labels import question_label, question_of
 from hollowmere._letter import Letter, Receipt
 from hollowmere._message import Message
-from hollowmere._outbox import Outbox, peer_of
+from hollowmere._outbox import Outbox, is_drop, peer_of
 from hollowmere._responder import Handler, Responder
 from hollowmere._session import Session
 
@@ -79,11 +79,11 @@ class Destination:
         self, to: str, data: bytes | str, *, key: str | None = None, timeout: float | None = 120
     ) -> Message:
         """Sends a message on a stream of its own, and returns the first answer, which it acknowledges."""
-        if to.lstrip().lower().startswith("hollowmere:drop:") and not (self._is_mailbox or self._opening["publish"]):
+        if is_drop(peer_of(to)) and not (self._is_mailbox or self._opening["publish"]):
             raise Failed("bad_request", "not_delivered", "No answer could come back. Open a mailbox with hosts.")
         loop = asyncio.get_running_loop()
         question = letter_to(to, data, key)
-        label = question_label(peer_of(question), key)
+        label = question_label(peer_of(to), key)
         answer: asyncio.Future[Message] = loop.create_future()
         late = HollowmereError("timeout", "No answer came in time. The question may have arrived.")
         timer = None if timeout is None else loop.call_later(timeout, fail, answer, late)
@@ -150,12 +150,12 @@ class Destination:
             await self._inbox.news.wait()
         raise self._inbox.error or StopAsyncIteration
 
-    async def _open(self) -> None:
+    async def _open(self, **more: Any) -> None:
         connection = Connection(self._on_event)
         try:
             await connection.connect(self._data)
             self._inbox.begin(Session(connection, self._outbox, self._is_mailbox))
-            reply = await connection.call(self._opening)
+            reply = await connection.call(self._opening | more)
         except BaseException:
             connection.close()
             raise
@@ -179,16 +179,22 @@ class Destination:
             await self._reopen()
 
     async def _reopen(self) -> None:
-        has_warned = False
+        hint = ""
+        anew: Line = {}
         while not self._inbox.is_closed:
             await asyncio.sleep(RETRY_SECONDS)
             try:
-                return await self._open()
+                return await self._open(**anew)
             except HollowmereError as error:
-                if error.code == "wrong_keys":  # A program that ended here might be started again, with new keys.
-                    if not has_warned:
-                        LOG.error("The address stays offline until its keys are back: %s", error.hint)
-                    has_warned = True
+                # A router that has lost its disk has no keys, and then does not know where the mail is kept.
+                is_placed = anew or "hosts" in self._opening or "one_copy" in self._opening
+                is_unplaced = error.code == "bad_request" and self._is_mailbox and not is_placed
+                if is_unplaced and not self.drop:
+                    anew = {"one_copy": True}
+                elif is_unplaced or error.code == "wrong_keys":  # A program that ended might be given new keys.
+                    if hint != error.hint:
+                        LOG.error("The address stays offline until it is restored: %s", error.hint)
+                    hint = error.hint
                 elif error.code not in PASSING_ERRORS:
                     self._end(error)
 

@@ -18,7 +18,7 @@ class Message:
 
     __slots__ = (
         "data", "sender", "stream", "stream_id", "seq", "deadline", "again", "gap", "answers", "reply_to", "reader",
-        "_session", "_number", "_size", "_sent_at",
+        "_session", "_number", "_size", "_sent_at", "_series",
     )  # fmt: skip
 
     def __init__(self, event: Line, session: "Session", number: int) -> None:
@@ -38,6 +38,9 @@ class Message:
         self._number = number  # In the order of arrival.
         self._size = len(self.data) + BYTES_PER_MESSAGE
         self._sent_at: float = time.monotonic() - event.get("age", 0) / 1000
+        # The same for the streams of a mailbox that continue each other: a peer's sends, or its answers to one stream.
+        is_continued = session.is_mailbox and ("in_series" in event or self.answers is not None)
+        self._series = (self.sender, self.answers) if is_continued else None
 
     @property
     def text(self) -> str:

@@ -8,10 +8,13 @@ from hollowmere._errors import Failed
 from hollowmere._labels import is_ours, new_label
 from hollowmere._letter import Letter
 from hollowmere._send_queue import Lane, SendQueue
+from hollowmere._series import Series
 
 RECONNECT_SECONDS = 60
 # Of our streams that only wait for a late answer, and of those that carry answers. A connection may have only so many.
 MAX_LINGERING = 1024
+# Of the peers whose last messages have an unknown fate.
+MAX_IN_DOUBT = 65_536
 # Refusals that leave a stream as it was.
 MISTAKES = {"bad_request", "bad_address", "too_large"}
 CUT_OFF: Line = {"event": "failed", "outcome": "unknown", "reason": "disconnected"}
@@ -31,15 +34,20 @@ class Outbox:
         self._by_label: dict[str, Lane] = {}  # Those whose stream has not ended.
         self._lingering: dict[str, OrderedDict[Lane, None]] = defaultdict(OrderedDict)  # By kind.
         self._accepted: dict[tuple[str, int], tuple[Lane, Letter]] = {}
+        self._in_doubt: OrderedDict[str, Series] = OrderedDict()  # By peer, until a later message has its receipt.
         self._patience: asyncio.TimerHandle | None = None
 
     def send(self, letter: Letter) -> None:
-        peer = peer_of(letter)
-        self._add(self._lanes.get(("send", peer)) or self._new_lane(("send", peer), peer, new_label()), letter)
+        peer = peer_of(letter.fields["to"])
+        if not (lane := self._lanes.get(("send", peer))):
+            lane = self._new_lane(("send", peer), peer, new_label())
+            lane.series = self._in_doubt.get(peer) or Series()
+            lane.series.begin_stream()
+        self._add(lane, letter)
 
     def ask(self, label: str, letter: Letter) -> None:
         """On a stream of its own, which `close` or `linger` must follow."""
-        self._add(self._new_lane(("ask", label), peer_of(letter), label), letter)
+        self._add(self._new_lane(("ask", label), peer_of(letter.fields["to"]), label), letter)
 
     def reply(self, stream: str, peer: str, letter: Letter, is_stored: bool, is_response: bool, anew: bool) -> None:
         """Once a stored stream has ended, or with `anew`, its answers take another. So does a live one of our own."""
@@ -74,8 +82,8 @@ class Outbox:
         self._connection = None
         self._closed = for_good
         self._queue.set_window(0)
-        for _, letter in self._accepted.values():
-            letter.settle(CUT_OFF)
+        for lane, letter in self._accepted.values():
+            self._settle(lane, letter, CUT_OFF)
         self._accepted.clear()
         self._give_up()  # They must not pass an earlier message whose fate is unknown.
 
@@ -84,7 +92,7 @@ class Outbox:
             lane, letter = accepted
             if lane.answers and event["event"] == "delivered" and ("until" in event or lane.label != lane.answers):
                 self._linger(lane)  # We opened its stream. One that the asker opened is the asker's to close.
-            letter.settle(event)
+            self._settle(lane, letter, event)
             lane.unsettled -= 1
             if event["event"] == "failed":
                 self._end_stream(lane, event["reason"])
@@ -126,7 +134,9 @@ class Outbox:
             self._forget_if_done(lane)
             return
         if lane.has_ended and not lane.unsettled:  # Any sooner, the next stream could overtake the last.
-            if lane.answers or lane.is_for_sends:
+            if lane.series:
+                lane.series.begin_stream()
+            if lane.answers or lane.series:
                 lane.label = new_label(lane.is_response)
                 self._lingering[lane.name[0]].pop(lane, None)
             lane.has_ended = lane.is_open = False
@@ -151,9 +161,14 @@ class Outbox:
             if not lane.waiting:
                 self._forget_if_done(lane)
             return
-        request = {"op": "send", "stream": lane.label, **letter.fields}
+        request: Line = {"op": "send", "stream": lane.label, **letter.fields}
         if lane.answers and lane.answers != lane.label:
             request["answers"] = lane.answers
+        if series := lane.series:
+            if not lane.is_open:
+                request["series"] = (series.id, series.first, series.failed)
+            # At an address, a resend may be confirmed because its original is there.
+            series.on_written(may_be_withdrawn="key" not in request or is_drop(lane.peer))
         request["data"] = b2a_base64(letter.content, newline=False).decode()
         lane.unsettled += 1
         self._queue.on_written(lane, letter)
@@ -172,12 +187,22 @@ class Outbox:
             lane.has_ended = True
             self._by_label.pop(lane.label, None)
         elif reply is DISCONNECTED:
-            letter.settle(CUT_OFF)
+            self._settle(lane, letter, CUT_OFF)
         else:
             letter.fail(Failed(reply["error"], "not_delivered", reply["hint"]))
         if reply["error"] not in MISTAKES:
             self._end_stream(lane, reply["error"])
         self._proceed(lane)
+
+    def _settle(self, lane: Lane, letter: Letter, outcome: Line) -> None:
+        letter.settle(outcome)
+        if lane.series and outcome["event"] == "delivered":
+            lane.series.on_delivered(outcome["seq"])
+            self._in_doubt.pop(lane.peer, None)
+        elif lane.series and outcome["outcome"] == "unknown":
+            self._in_doubt[lane.peer] = lane.series
+            if len(self._in_doubt) > MAX_IN_DOUBT:
+                self._in_doubt.popitem(last=False)
 
     def _end_stream(self, lane: Lane, reason: str) -> None:
         """What waited for it fails with it. What comes from now on waits for the lane's next stream."""
@@ -203,9 +228,13 @@ class Outbox:
             self._patience = None
 
 
-def peer_of(letter: Letter) -> str:
+def peer_of(to: str) -> str:
     """White space and capitals do not make another address."""
-    return "".join(letter.fields["to"].split()).lower()
+    return "".join(to.split()).lower()
+
+
+def is_drop(peer: str) -> bool:
+    return peer.startswith("hollowmere:drop:")
 
 
 def not_connected() -> Failed:

@@ -14,6 +14,8 @@ from hollowmere._session import Session
 
 Handler = Callable[[Message], Answer | Awaitable[Answer]]
 Running = dict[str, asyncio.Future[Answer]]  # The handlers of one call of `run`, by stream.
+Series = tuple[str, str | None] | None
+Turn = tuple[float, str, Series]  # A stream, by its first message.
 
 MAX_IN_HAND = 256
 # How long handlers that do not wait may keep the event loop.
@@ -23,16 +25,16 @@ SLICE_SECONDS = 0.01
 class Responder:
     """Runs a handler for each message: those of one stream in turn, and streams side by side. Senders take turns.
 
-    A mailbox may hold one sender's messages on several streams, of which each continues the last. So there, one
-    sender's begin in the order of their arrival. A live sender's next stream begins only when the last is settled.
+    One sender's streams are taken by the arrival of their first message. Those of one series are served as one.
     """
 
     def __init__(self, inbox: Inbox, answers: Answers) -> None:
         self._inbox = inbox
         self._answers = answers
-        # Each sender's lent streams that have no handler, in a heap by their first message, and those that have one.
-        self._turns: OrderedDict[str, list[tuple[float, str]]] = OrderedDict()
-        self._busy: dict[str, set[str]] = {}
+        # Each sender's lent streams that wait for a handler, in a heap.
+        self._turns: OrderedDict[str, list[Turn]] = OrderedDict()
+        # For each series of which one stream is among those or has a handler, a heap of its other lent streams.
+        self._behind: dict[Series, list[Turn]] = {}
         self._session: Session | None = None
         self._in_hand = 0
 
@@ -58,79 +60,93 @@ class Responder:
         if self._session is not self._inbox.session:  # A new connection shows its messages anew.
             self._session = self._inbox.session
             self._give_back_turns()
+            for waiting in self._behind.values():
+                self._give_back_all(waiting)
         while first := self._inbox.lend_next():
             self._queue(first)
         until = time.monotonic() + SLICE_SECONDS
-        while self._in_hand < MAX_IN_HAND and (stream_id := self._next_turn()) is not None:
+        while self._in_hand < MAX_IN_HAND and (turn := self._next_turn()):
+            _, stream_id, series = turn
             if message := self._inbox.take_lent(stream_id):
-                self._begin(handler, message, running)
+                self._begin(handler, message, series, running)
             else:
-                self._inbox.give_back(stream_id)
+                self._give_back(stream_id, series)
             if time.monotonic() > until:
                 return True
         return False
 
-    def _queue(self, message: Message) -> None:
-        turn = (self._inbox.first_number(message.stream_id), message.stream_id)
-        heapq.heappush(self._turns.setdefault(message.sender, []), turn)
+    def _queue(self, first: Message) -> None:
+        waiting = self._behind.get(first._series)
+        if waiting is None:
+            waiting = self._turns.setdefault(first.sender, [])
+            if first._series:
+                self._behind[first._series] = []
+        heapq.heappush(waiting, (first._number, first.stream_id, first._series))
 
-    def _next_turn(self) -> str | None:
-        sender = next(filter(self._may_begin, self._turns), None) if self._answers.has_room() else None
+    def _next_turn(self) -> Turn | None:
+        sender = next(filter(self._answers.has_room_for, self._turns), None) if self._answers.has_room() else None
         if sender is None:
             return None
         streams = self._turns.pop(sender)
         if len(streams) > 1:
             self._turns[sender] = streams
-        return heapq.heappop(streams)[1]
+        return heapq.heappop(streams)
 
-    def _may_begin(self, sender: str) -> bool:
-        if not self._answers.has_room_for(sender):
-            return False
-        earlier = map(self._inbox.first_number, self._busy.get(sender, ()) if self._inbox.session.is_mailbox else ())
-        return self._turns[sender][0][0] < min(earlier, default=math.inf)
-
-    def _begin(self, handler: Handler, message: Message, running: Running) -> None:
+    def _begin(self, handler: Handler, message: Message, series: Series, running: Running) -> None:
         try:
             result = handler(message)
             if isinstance(result, Awaitable):
                 running[message.stream_id] = future = asyncio.ensure_future(result)
-                future.add_done_callback(partial(self._on_done, message, running))
+                future.add_done_callback(partial(self._on_done, message, series, running))
                 self._in_hand += 1
-                self._busy.setdefault(message.sender, set()).add(message.stream_id)
                 return
             self._answers.give(message, result)
         except BaseException as error:
             leave(message, error)
             if not isinstance(error, Exception | asyncio.CancelledError):
-                self._inbox.give_back(message.stream_id)
+                self._give_back(message.stream_id, series)
                 raise
-        self._pass_on(message)
+        self._pass_on(message, series)
 
-    def _on_done(self, message: Message, running: Running, future: asyncio.Future[Answer]) -> None:
+    def _on_done(self, message: Message, series: Series, running: Running, future: asyncio.Future[Answer]) -> None:
         self._in_hand -= 1
-        self._busy[message.sender].remove(message.stream_id)
-        if not self._busy[message.sender]:
-            del self._busy[message.sender]
         self._inbox.news.set()
         was_stopped = running.pop(message.stream_id, None) is None
         if was_stopped and future.cancelled() and (message._session.is_mailbox or self._inbox.is_closed):
             message.again = True  # A live message is never shown twice, so there its sender is told of a failure.
-            self._inbox.give_back(message.stream_id, message)
+            self._give_back(message.stream_id, series, message)
             return
         try:
             self._answers.give(message, future.result())
         except BaseException as error:
             leave(message, error)
         if was_stopped:
-            self._inbox.give_back(message.stream_id)
+            self._give_back(message.stream_id, series)
         else:
-            self._pass_on(message)
+            self._pass_on(message, series)
 
-    def _pass_on(self, finished: Message) -> None:
-        if self._inbox.first_number(finished.stream_id) < math.inf:
-            self._queue(finished)
+    def _pass_on(self, finished: Message, series: Series) -> None:
+        """To the next message of its stream, or of its series."""
+        stream_id = finished.stream_id
+        waiting = self._behind[series] if series else []
+        if (number := self._inbox.first_number(stream_id)) < math.inf:
+            heapq.heappush(waiting, (number, stream_id, series))
         else:
-            self._inbox.give_back(finished.stream_id)
+            self._inbox.give_back(stream_id)
+        if waiting:
+            heapq.heappush(self._turns.setdefault(finished.sender, []), heapq.heappop(waiting))
+        elif series:
+            del self._behind[series]
+
+    def _give_back(self, stream_id: str, series: Series, unfinished: Message | None = None) -> None:
+        """With the rest of its series."""
+        self._inbox.give_back(stream_id, unfinished)
+        if series:
+            self._give_back_all(self._behind.pop(series))
+
+    def _give_back_all(self, waiting: list[Turn]) -> None:
+        while waiting:
+            self._inbox.give_back(waiting.pop()[1])
 
     def _stop(self, running: Running) -> list[asyncio.Future[Answer]]:
         self._inbox.set_starved(self, False)
@@ -143,8 +159,8 @@ class Responder:
 
     def _give_back_turns(self) -> None:
         while self._turns:
-            for _, stream_id in self._turns.popitem()[1]:
-                self._inbox.give_back(stream_id)
+            for _, stream_id, series in self._turns.popitem()[1]:
+                self._give_back(stream_id, series)
 
 
 def leave(message: Message, error: BaseException) -> None:

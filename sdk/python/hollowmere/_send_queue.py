@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from hollowmere._letter import Letter
+from hollowmere._series import Series
 from hollowmere._tally import Tally
 
 
@@ -16,6 +17,7 @@ class Lane:
     label: str  # Of its present stream.
     answers: str | None = None  # The stored stream that it answers.
     is_response: bool = False
+    series: Series | None = None  # Only for sends.
     returned: list[Letter] = field(default_factory=list)  # Refused by a stored stream that had ended before them.
     waiting: deque[Letter] = field(default_factory=deque)
     unanswered: int = 0  # Letters that are written, and neither accepted nor refused.
@@ -29,10 +31,6 @@ class Lane:
     def is_untried(self) -> bool:
         """It has the label of the stored stream that it answers, which may have ended."""
         return self.label == self.answers and not self.is_open
-
-    @property
-    def is_for_sends(self) -> bool:
-        return self.name[0] == "send"
 
 
 class SendQueue:

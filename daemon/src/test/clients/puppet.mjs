@@ -1,5 +1,5 @@
 // A program whose every call runs in the background, for the tests of handlers and requests. puppet.py is the same.
-// Its arguments are the router's folder, its name or "-", and "live", "file" or a token. Each line of input is a command.
+// Its arguments are the router's folder, its name or "-", and "live", "file", "existing" or a token. Each line of input is a command.
 
 import { createInterface } from "node:readline";
 import { open } from "hollowmere";
@@ -7,8 +7,8 @@ import { open } from "hollowmere";
 /** @import { Message, Receipt } from "hollowmere" */
 
 const [data, name, keeping] = process.argv.slice(2);
-const hosts = keeping === "live" || keeping === "file" ? undefined : keeping;
-const me = await open(data, name === "-" ? undefined : name, { hosts, oneCopy: keeping === "file" });
+const hosts = ["live", "file", "existing"].includes(keeping) ? undefined : keeping;
+const me = await open(data, name === "-" ? undefined : name, { hosts, mailbox: keeping === "existing", oneCopy: keeping === "file" });
 
 const title = (/** @type {Message} */ message) => message.text.trim() + (message.again ? " again" : "");
 let release = () => {};
@@ -37,6 +37,8 @@ function handle(message) {
   switch (message.text.split("-")[0]) {
     case "wait":
       return released.then(() => message.text.toUpperCase());
+    case "consult":
+      return me.request(message.sender, "details", { timeout: Infinity }).then(({ text }) => text);
     case "nap":
     case "hold":
       return pause(message);

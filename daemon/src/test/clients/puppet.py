@@ -1,6 +1,7 @@
 """A program whose every call runs in the background, for the tests of handlers and requests. puppet.mjs is the same.
 
-Its arguments are the router's folder, its name or "-", and "live", "file" or a token. Each line of input is a command.
+Its arguments are the router's folder, its name or "-", and "live", "file", "existing" or a token.
+Each line of input is a command.
 """
 
 import asyncio
@@ -110,7 +111,7 @@ class Puppet:
         return message.text.upper()
 
     async def consult(self, message: hollowmere.Message) -> str:
-        """Asks the sender before it answers. Only in Python."""
+        """Asks the sender before it answers."""
         return (await self.me.request(message.sender, "details", timeout=None)).text
 
     async def pause(self, message: hollowmere.Message) -> str:
@@ -165,7 +166,7 @@ class Puppet:
 async def main(data: str, name: str, keeping: str) -> None:
     hosts = keeping if keeping not in ("live", "file", "existing") else None
     kept = None if name == "-" else name
-    mailbox = keeping == "existing"  # Only in Python.
+    mailbox = keeping == "existing"
     async with await hollowmere.open(data, kept, mailbox=mailbox, hosts=hosts, one_copy=keeping == "file") as me:
         print(me.address)
         puppet = Puppet(me)

@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
@@ -18,6 +19,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.bytes.OwnSlots;
 import org.hollowmere.mail.drop.DropAddress;
+import org.hollowmere.mail.facts.Series;
 import org.hollowmere.store.wire.Suite;
 
 /** A request's fields, checked as they are taken, and the way to reply to it. */
@@ -60,6 +62,20 @@ record ApiRequest(Map<String, Object> fields, ApiReply reply) {
         if (fields.get("slot_count") instanceof Long count && count > number && count <= Slot.COUNT)
             return new OwnSlots(here, count.intValue());
         throw expected("slot_count", "a whole number above the slot's, and at most " + Slot.COUNT);
+    }
+
+    Optional<Series> series() throws Rejection {
+        if (!has("series")) return Optional.empty();
+        try {
+            if (fields.get("series") instanceof List<?> it
+                    && it.size() == 3
+                    && it.get(0) instanceof Long id
+                    && it.get(1) instanceof Long first
+                    && it.get(2) instanceof Long failed) return Optional.of(Series.of(id, first, failed));
+            throw expected("series", "a list of three whole numbers");
+        } catch (Malformed _) {
+            throw expected("series", "[id, first, failed], with 0 <= failed <= first <= 2^53");
+        }
     }
 
     /** The stream label exactly as the application wrote it, so that it can be echoed unchanged. */

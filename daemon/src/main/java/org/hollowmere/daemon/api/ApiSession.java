@@ -164,7 +164,8 @@ final class ApiSession {
                 throw Rejection.badRequest(
                         "\"answers\" must be a stream that this connection has been shown, and has not acknowledged more than 4,096 streams ago.");
         }
-        labelledStreams.send(request.label(), to, answers, request.message(), binding(), request.reply());
+        labelledStreams.send(
+                request.label(), to, answers, request.series(), request.message(), binding(), request.reply());
     }
 
     private void ack(ApiRequest request) throws Rejection {

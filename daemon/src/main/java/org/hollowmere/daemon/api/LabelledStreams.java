@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
@@ -11,6 +12,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.Timer;
+import org.hollowmere.mail.facts.Series;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.send.DropStream;
 import org.hollowmere.mail.send.Outbox;
@@ -59,6 +61,7 @@ final class LabelledStreams implements Outbox.Listener {
             Object label,
             @Nullable Recipient to,
             @Nullable String answers,
+            Optional<Series> series,
             Message message,
             DestinationBinding binding,
             ApiReply reply)
@@ -78,7 +81,7 @@ final class LabelledStreams implements Outbox.Listener {
                     Stream stream = peer.connect(binding);
                     labelled = add(label, stream);
                     next = message.withHeader(binding.outbox()
-                            .headingOf(stream, label, binding.ticketOf(answers != null ? answers : name))
+                            .headingOf(stream, label, binding.ticketOf(answers != null ? answers : name), series)
                             .toBytes());
                 }
             } catch (Refused e) {

@@ -52,7 +52,8 @@ final class MailboxBinding implements DestinationBinding, Reader {
             @Nullable String replyTo,
             byte[] ticket,
             @Nullable Object answers,
-            boolean outlivesStream) {}
+            boolean outlivesStream,
+            boolean isInSeries) {}
 
     private final Mailbox mailbox;
     private final Outbox outbox;
@@ -217,6 +218,7 @@ final class MailboxBinding implements DestinationBinding, Reader {
         Object answers = posting.asked() != null ? posting.asked() : path.answers;
         if (answers != null) line.put("answers", answers);
         if (path.replyTo != null) line.put("reply_to", path.replyTo);
+        if (path.isInSeries) line.put("in_series", true);
         if (posting.followsGap()) line.put("gap", true);
         if (posting.sentAt() > 0 && clock.isSynchronised())
             line.put("age", Math.max(0, clock.now() - posting.sentAt()));
@@ -310,7 +312,8 @@ final class MailboxBinding implements DestinationBinding, Reader {
                     heading.replyTo().map(DropAddress::revealText).orElse(null),
                     heading.ticket(),
                     outbox.labelAnsweredBy(heading, origin.from()).orElse(sentOn == null ? null : sentOn.label()),
-                    origin.isInDrop() || heading.replyTo().isPresent() || sentOn != null);
+                    origin.isInDrop() || heading.replyTo().isPresent() || sentOn != null,
+                    heading.series().isPresent());
         }
         returnPaths.putLast(label, path);
         if (returnPaths.size() > CACHED_RETURN_PATHS) returnPaths.pollFirstEntry();

@@ -9,6 +9,7 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
@@ -79,6 +80,7 @@ class LabelledStreamsTest {
                                 label,
                                 new Recipient.Online(PEER),
                                 null,
+                                Optional.empty(),
                                 message,
                                 new RefusingDestination(),
                                 new ApiReply(1, outputQueue, () -> null)))
@@ -113,7 +115,8 @@ class LabelledStreamsTest {
         labelledStreams.add("other", acceptingStream());
         send(labelledStreams, 1 << 20);
         var reply = new ApiReply(1, outputQueue, () -> null);
-        labelledStreams.send("other", null, null, new Message(new byte[1]), new RefusingDestination(), reply);
+        labelledStreams.send(
+                "other", null, null, Optional.empty(), new Message(new byte[1]), new RefusingDestination(), reply);
         assertThat(labelledStreams.canTakeMore()).isTrue();
     }
 
@@ -194,6 +197,7 @@ class LabelledStreamsTest {
                 "s",
                 null,
                 null,
+                Optional.empty(),
                 new Message(new byte[size]),
                 new RefusingDestination(),
                 new ApiReply(1, outputQueue, () -> null));

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import org.hollowmere.client.Fields;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code on_request} acknowledges, and when. */
 class HandlersIT extends ScriptedCases {
@@ -47,7 +46,7 @@ class HandlersIT extends ScriptedCases {
     void oneSendersStoredMessagesBeginInTheOrderOfTheirArrival(Library library) throws Exception {
         start(library, "file");
         List<String> texts = List.of("note-0", "note-1", "wait-2", "note-3", "note-4", "note-5");
-        for (int i = 0; i < 6; i++) router.show("them", "in-" + i / 4, i % 4, texts.get(i));
+        for (int i = 0; i < 6; i++) router.show("them", "in-" + i / 4, i % 4, texts.get(i), inSeries());
         router.drain(puppet);
         puppet.tell("serve");
         router.drain(puppet);
@@ -59,21 +58,52 @@ class HandlersIT extends ScriptedCases {
                 .containsExactly("handling note-3", "handling note-4", "handling note-5");
     }
 
-    @Test
-    void aSenderThatAHandlerAsksMayAskBack() throws Exception {
-        assertThat(sendsWhenAskedBack(1)).map(ScriptedRouter::textOf).containsExactly("CODE");
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/two-bots-wait-for-each-other.md", withExceptions = AssertionError.class)
-    void aSenderThatAHandlerAsksMayAskBackThoughItsNextNoticeWaits() throws Exception {
-        assertThat(sendsWhenAskedBack(2)).map(ScriptedRouter::textOf).containsExactly("CODE");
-    }
-
-    private List<Fields> sendsWhenAskedBack(int notices) throws Exception {
-        start(Library.PYTHON, "file");
+    @ForHandlers
+    void theNextStreamOfASeriesWaitsForAHandlerThatAsksItsSender(Library library) throws Exception {
+        start(library, "file");
         puppet.tell("serve");
-        for (int seq = 0; seq < notices; seq++) router.show("them", "in-0", seq, "consult-" + seq);
+        router.show("them", "in-0", 0, "consult", inSeries());
+        Fields question = router.next("send");
+        router.deliver(question);
+        router.show("them", "in-1", 0, "note-next", inSeries());
+        router.drain(puppet);
+        router.show("them", "in-2", 0, "note-beside");
+        assertThat(puppet.lines(2)).containsExactly("handling consult", "handling note-beside");
+
+        router.show("them", question.text("stream"), 0, "details");
+        assertThat(puppet.line()).isEqualTo("handling note-next");
+    }
+
+    @ForHandlers
+    void aSeriesThatANewConnectionShowsAgainKeepsItsOrder(Library library) throws Exception {
+        start(library, "file");
+        puppet.tell("serve");
+        for (int connection = 0; connection < 2; connection++) {
+            if (connection > 0) router.open();
+            router.show("them", "in-0", 0, "wait", inSeries());
+            router.show("them", "in-0", 1, "note-1", inSeries());
+            router.show("them", "in-1", 0, "note-2", inSeries());
+            router.drain(puppet);
+        }
+
+        assertThat(puppet.tell("release").lines(4))
+                .containsExactly("handling wait", "handling wait", "handling note-1", "handling note-2");
+    }
+
+    @ForHandlers
+    void aSenderThatAHandlerAsksMayAskBack(Library library) throws Exception {
+        assertThat(sendsWhenAskedBack(library, 1)).map(ScriptedRouter::textOf).containsExactly("CODE");
+    }
+
+    @ForHandlers
+    void aSenderThatAHandlerAsksMayAskBackThoughItsNextNoticeWaits(Library library) throws Exception {
+        assertThat(sendsWhenAskedBack(library, 2)).map(ScriptedRouter::textOf).containsExactly("CODE");
+    }
+
+    private List<Fields> sendsWhenAskedBack(Library library, int notices) throws Exception {
+        start(library, "file");
+        puppet.tell("serve");
+        for (int seq = 0; seq < notices; seq++) router.show("them", "in-0", seq, "consult-" + seq, inSeries());
         router.deliver(router.next("send"));
         router.show("them", "in-1", 0, "code");
         return router.drain(puppet);
@@ -94,9 +124,9 @@ class HandlersIT extends ScriptedCases {
     void aReaderThatFollowsACancelledCallGetsOneSendersMessagesInOrder() throws Exception {
         start(Library.PYTHON, "file");
         puppet.tell("serve");
-        router.show("them", "in-0", 0, "wait");
-        router.show("them", "in-0", 1, "second");
-        router.show("them", "in-1", 0, "third");
+        router.show("them", "in-0", 0, "wait", inSeries());
+        router.show("them", "in-0", 1, "second", inSeries());
+        router.show("them", "in-1", 0, "third", inSeries());
         assertThat(puppet.line()).isEqualTo("handling wait");
         router.drain(puppet);
 

@@ -148,6 +148,25 @@ class LibrariesIT {
         }
     }
 
+    @ForHandlers
+    void aSendersNextConnectionWaitsForAHandlerButItsRequestDoesNot(Library library) throws Exception {
+        String name = "continuing-" + library;
+        try (Peer bot = library.startPuppet(NETWORK.data(BOTS), "series-" + library, "file")
+                .tell("serve")) {
+            String to = bot.line();
+            try (Peer sender = library.startPuppet(NETWORK.data(ASKERS), name, "file")) {
+                assertThat(sender.tell("send " + to + " wait").lines(2)).contains("wait held");
+                sender.finish();
+            }
+            try (Peer sender = library.startPuppet(NETWORK.data(ASKERS), name, "file")) {
+                assertThat(sender.tell("send " + to + " note").lines(2)).contains("note held");
+                assertThat(sender.tell("request " + to + " code 120").line()).isEqualTo("got CODE");
+                assertThat(bot.lines(2)).containsExactly("handling wait", "handling code");
+                assertThat(bot.tell("release").line()).isEqualTo("handling note");
+            }
+        }
+    }
+
     @Test
     void aMailboxIsNotOpenedForAnotherAddressAndSaysWhetherItIsPublished() throws Exception {
         String token = Files.readString(NETWORK.mailHosts().token()).strip();

@@ -160,6 +160,7 @@ final class ModelRouter {
             var more = new ArrayList<Object>(List.of("again", !shownBefore.add(text)));
             if (!stream.answered.isEmpty()) more.addAll(List.of("answers", stream.answered));
             if (!isMailbox) more.addAll(List.of(ScriptedCases.live()));
+            else if (stream.answered.isEmpty()) more.addAll(List.of(ScriptedCases.inSeries()));
             arrivals.getLast().add(text);
             socket.show(stream.from, stream.id, seq, text, more.toArray());
         }

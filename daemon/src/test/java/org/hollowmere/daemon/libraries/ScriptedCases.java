@@ -39,11 +39,16 @@ abstract class ScriptedCases {
         router.close();
     }
 
-    /** {@code keeping} is "live" or "file", or in Python "existing", for a mailbox that does not say where. */
+    /** {@code keeping} is "live", "file", or "existing" for a mailbox that does not say where. */
     void start(Library library, String keeping, Object... inReplyToOpen) throws Exception {
         puppet = library.startPuppet(folder, "name", keeping);
         router.open(inReplyToOpen);
         assertThat(puppet.line()).isEqualTo("me");
+    }
+
+    /** Those of a stored message that a library's {@code send} has sent. */
+    static Object[] inSeries() {
+        return new Object[] {"in_series", true};
     }
 
     /** The fields that make a message a live one. */

@@ -44,13 +44,15 @@ final class ScriptedRouter implements AutoCloseable {
 
     /** Ends any connection, and takes the next. Returns its first request, which must be {@code open}. */
     Fields open(Object... more) throws IOException {
-        hangUp();
-        channel = server.accept();
-        requests = new BufferedReader(Channels.newReader(channel, UTF_8));
-        Fields open = read();
-        assertThat(open.text("op")).isEqualTo("open");
+        Fields open = nextOpen();
         credit = open.all().get("credit") instanceof Long bytes ? bytes : 0;
         write(Json.object("id", open.number("id"), "ok", true, "address", "me"), more);
+        return open;
+    }
+
+    Fields refuseOpen(String error) throws IOException {
+        Fields open = nextOpen();
+        refuse(open, error);
         return open;
     }
 
@@ -169,6 +171,15 @@ final class ScriptedRouter implements AutoCloseable {
     public void close() throws IOException {
         hangUp();
         server.close();
+    }
+
+    private Fields nextOpen() throws IOException {
+        hangUp();
+        channel = server.accept();
+        requests = new BufferedReader(Channels.newReader(channel, UTF_8));
+        Fields open = read();
+        assertThat(open.text("op")).isEqualTo("open");
+        return open;
     }
 
     private boolean isCounted(Fields request) throws IOException {

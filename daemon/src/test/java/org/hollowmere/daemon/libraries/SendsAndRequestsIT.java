@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.daemon.libraries.ScriptedRouter.textOf;
 
 import java.util.List;
+import java.util.Objects;
 import org.hollowmere.client.Fields;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -149,14 +150,54 @@ class SendsAndRequestsIT extends ScriptedCases {
 
     @ForHandlers
     void aMessageOfUnknownFateIsNotSentAgainUnasked(Library library) throws Exception {
-        assertThat(sendsAfterAnUnknownOne(library)).map(ScriptedRouter::textOf).containsExactly("later");
+        assertThat(sendsAfterAnUnknownOne(library, "box"))
+                .map(ScriptedRouter::textOf)
+                .containsExactly("later");
+    }
+
+    @ForHandlers
+    void aMailboxIsToldWhichMessagesHaveFailedSinceTheLastReceipt(Library library) throws Exception {
+        start(library, "live");
+        puppet.tell("send box held; send box doubtful");
+        Fields first = router.next("send");
+        router.deliver(first);
+        failAsUnknown(router.next("send"));
+        Object id = seriesOf(first).getFirst();
+        assertThat(seriesOf(first)).containsExactly(id, 0L, 0L);
+
+        puppet.tell("send box unanswered");
+        assertThat(seriesOf(router.next("send"))).containsExactly(id, 2L, 1L);
+        router.open();
+        assertThat(puppet.line()).isEqualTo("unanswered failed unknown disconnected");
+
+        puppet.tell("send box later; send box doubtful");
+        Fields later = router.next("send");
+        assertThat(seriesOf(later)).containsExactly(id, 3L, 2L);
+        router.deliver(later);
+        failAsUnknown(router.next("send"));
+        puppet.tell("send box last");
+        assertThat(seriesOf(router.next("send"))).containsExactly(id, 5L, 1L);
+    }
+
+    @ForHandlers
+    void aKeyedMessageIsWithdrawnFromADrop(Library library) throws Exception {
+        assertThat(seriesOf(
+                        sendsAfterAnUnknownOne(library, "hollowmere:drop:box").getFirst()))
+                .endsWith(2L, 1L);
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/unknown-message-is-overtaken.md")
-    void aMailboxIsToldThatAMessageFollowsOneOfUnknownFate() throws Exception {
-        assertThat(sendsAfterAnUnknownOne(Library.PYTHON))
-                .anyMatch(send -> send.all().containsValue("doubtful"));
+    @ExpectedToFail(
+            value = "journal/bugs/keyed-message-to-an-address-is-overtaken.md",
+            withExceptions = AssertionError.class)
+    void aKeyedMessageIsWithdrawnFromAnAddress() throws Exception {
+        assertThat(seriesOf(sendsAfterAnUnknownOne(Library.PYTHON, "box").getFirst()))
+                .endsWith(2L, 1L);
+    }
+
+    @ForHandlers
+    void anOriginalOnWhichAResendMayRelyIsNotWithdrawn(Library library) throws Exception {
+        assertThat(seriesOf(sendsAfterAnUnknownOne(library, "box").getFirst())).endsWith(2L, 0L);
     }
 
     @ForHandlers
@@ -165,13 +206,26 @@ class SendsAndRequestsIT extends ScriptedCases {
         assertThat(router.open().all()).containsEntry("address", "me").containsEntry("publish", false);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/imported-keys-end-a-mailbox-program.md",
-            withExceptions = AssertionError.class)
-    void aMailboxIsOpenedAgainWithWhereItsMailWasKept() throws Exception {
-        start(Library.PYTHON, "existing", "one_copy", true);
+    @ForHandlers
+    void aMailboxIsOpenedAgainWithWhereItsMailWasKept(Library library) throws Exception {
+        start(library, "existing");
+        assertThat(router.refuseOpen("wrong_keys").all()).doesNotContainKey("one_copy");
+        assertThat(router.refuseOpen("bad_request").all()).doesNotContainKey("one_copy");
+
         assertThat(router.open().all()).containsEntry("one_copy", true);
+        assertThat(router.open().all()).doesNotContainKey("one_copy");
+    }
+
+    @ForHandlers
+    void aMailboxWithHostsWaitsUntilItsRouterHasTheTokenAgain(Library library) throws Exception {
+        start(library, "existing", "drop", "hollowmere:drop:me");
+        puppet.tell("read");
+        for (int i = 0; i < 2; i++) router.refuseOpen("bad_request");
+        puppet.awaitComplaint("stays offline");
+
+        assertThat(router.open().all()).doesNotContainKeys("one_copy", "hosts");
+        router.show("them", "in", 0, "kept");
+        assertThat(puppet.line()).isEqualTo("got kept");
     }
 
     @ForHandlers
@@ -214,15 +268,23 @@ class SendsAndRequestsIT extends ScriptedCases {
         return question.text("stream");
     }
 
-    private List<Fields> sendsAfterAnUnknownOne(Library library) throws Exception {
+    private List<Fields> sendsAfterAnUnknownOne(Library library, String to) throws Exception {
         start(library, "live");
-        puppet.tell("keyed box held; keyed box doubtful");
+        puppet.tell("keyed " + to + " held; keyed " + to + " doubtful");
         router.deliver(router.next("send"));
-        Fields doubtful = router.next("send");
+        failAsUnknown(router.next("send"));
+        puppet.tell("send " + to + " later");
+        return router.drain(puppet);
+    }
+
+    private void failAsUnknown(Fields doubtful) throws Exception {
         router.fail(doubtful, router.accept(doubtful), "unknown", "peer_full");
         assertThat(puppet.lines(2)).contains("doubtful failed unknown peer_full");
-        puppet.tell("send box later");
-        return router.drain(puppet);
+    }
+
+    private static List<Object> seriesOf(Fields send) {
+        assertThat(send.all()).containsKey("series");
+        return List.copyOf((List<?>) Objects.requireNonNull(send.all().get("series")));
     }
 
     private void answerWhileFrozen(Fields question) throws Exception {

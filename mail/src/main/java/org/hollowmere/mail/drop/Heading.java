@@ -8,6 +8,7 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.mail.facts.Series;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.store.wire.Suite;
@@ -23,8 +24,8 @@ import org.hollowmere.store.wire.Suite;
  * @param ticket of this stream, or empty
  * @param answers the ticket of the stream that this one answers, or empty
  */
-public record Heading(Optional<DropAddress> replyTo, byte[] ticket, byte[] answers) {
-    public static final Heading NONE = new Heading(Optional.empty(), new byte[0], new byte[0]);
+public record Heading(Optional<DropAddress> replyTo, byte[] ticket, byte[] answers, Optional<Series> series) {
+    public static final Heading NONE = new Heading(Optional.empty(), new byte[0], new byte[0], Optional.empty());
 
     /** A label is padded to a multiple of this, which has room for a UUID. */
     private static final int LABEL_STEP = 48;
@@ -34,8 +35,8 @@ public record Heading(Optional<DropAddress> replyTo, byte[] ticket, byte[] answe
     /** For a label of 256 characters. */
     private static final int LONGEST_TICKET = SHORTEST_TICKET + 16 * LABEL_STEP;
 
-    /** Of one with two tickets for short labels, and no drop. */
-    static final int USUAL_BYTES = 1 + 2 * (Short.BYTES + SHORTEST_TICKET);
+    /** Of one with two tickets for short labels, a series, and no drop. */
+    static final int USUAL_BYTES = 1 + 2 * (Short.BYTES + SHORTEST_TICKET) + Series.SIZE;
 
     /** A header is the peer's word. One that does not parse, or names somebody else's drop, says nothing. */
     public static Heading of(byte[] header, Address from) {
@@ -73,19 +74,25 @@ public record Heading(Optional<DropAddress> replyTo, byte[] ticket, byte[] answe
     }
 
     public Heading withReplyTo(Optional<DropAddress> drop) {
-        return new Heading(drop, ticket, answers);
+        return new Heading(drop, ticket, answers, series);
     }
 
     /** Empty if it says nothing. */
     public byte[] toBytes() {
-        if (replyTo.isEmpty() && ticket.length + answers.length == 0) return new byte[0];
+        if (replyTo.isEmpty() && series.isEmpty() && ticket.length + answers.length == 0) return new byte[0];
         var out = new WireWriter();
         Encoding.writeOptional(out, replyTo, DropAddress::write);
-        return out.blob(ticket).blob(answers).toBytes();
+        out.blob(ticket).blob(answers);
+        series.ifPresent(it -> it.write(out));
+        return out.toBytes();
     }
 
     private static Heading read(WireReader in) throws Malformed {
-        var it = new Heading(Encoding.optional(in, DropAddress::read), in.blob(), in.blob());
+        var it = new Heading(
+                Encoding.optional(in, DropAddress::read),
+                in.blob(),
+                in.blob(),
+                in.remaining() == 0 ? Optional.empty() : Optional.of(Series.read(in)));
         if (Math.max(it.ticket.length, it.answers.length) > LONGEST_TICKET) throw new Malformed("a ticket is too long");
         return it;
     }

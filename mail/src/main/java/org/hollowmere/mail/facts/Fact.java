@@ -24,7 +24,7 @@ public sealed interface Fact {
         }
     }
 
-    /** A reader went past these messages of a stream without them, on its way through that letter. */
+    /** A reader went past these messages of a stream, or of a {@link Series}, without them, on its way through that letter. */
     record Skip(Position letter, long stream, List<Range> ranges) implements Fact {
         public record Range(long first, long last) {}
     }

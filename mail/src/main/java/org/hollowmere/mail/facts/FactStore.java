@@ -2,6 +2,7 @@ package org.hollowmere.mail.facts;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 
@@ -69,6 +70,11 @@ public interface FactStore {
 
     LetterFeed letters();
 
+    /** As its header says. A file need not tell, since no letter turns up late there. */
+    default Optional<Series> seriesOf(StoredLetter letter) {
+        return Optional.empty();
+    }
+
     /** It answers for the first, and for as many more as about 1 MiB holds. */
     Map<Position, Finding> find(List<Position> letters) throws StorageFailure;
 
@@ -81,7 +87,7 @@ public interface FactStore {
     /** Takes those messages out of letters that stay, by their {@code seq}s. Hosts erase only whole letters. */
     default void eraseText(Map<Position, LongPredicate> messages) throws StorageFailure {}
 
-    /** Frees the room of letters in the drop whose senders were told that they had failed. */
+    /** Frees the room of letters whose senders were told that they had failed. */
     void discard(List<Position> letters) throws StorageFailure;
 
     /** The second at which the oldest stored letter's position began, or {@code Long.MAX_VALUE}. Empty unless all three hosts answer. */

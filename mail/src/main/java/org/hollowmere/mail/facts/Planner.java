@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.mail.facts.FactStore.Finding.Missing;
@@ -46,7 +48,7 @@ final class Planner {
 
         record Wait(StoredLetter letter, Obstacle obstacle) implements Step {}
 
-        /** It follows one that was never stored, so its sender was told that it had failed. */
+        /** It is withdrawn, or follows one that was never stored. Either way its sender was told that it had failed. */
         record Discard(StoredLetter letter) implements Step {}
 
         /** The connection is past it. */
@@ -73,7 +75,12 @@ final class Planner {
      * @param connection as in its streams' {@link Asker}s
      * @param isNew whether a letter was sent after it began
      */
-    record Reader(long connection, Labels labels, Progress progress, Predicate<StoredLetter> isNew) {}
+    record Reader(
+            long connection,
+            Labels labels,
+            Progress progress,
+            Predicate<StoredLetter> isNew,
+            Function<StoredLetter, Optional<Series>> seriesOf) {}
 
     private final Facts facts;
     private final Reader reader;
@@ -113,6 +120,10 @@ final class Planner {
         Place place = places.computeIfAbsent(letter.stream(), progress::placeIn);
         if (letter.position().compareTo(place.letter()) <= 0
                 || facts.inventory().isErased(letter.position())) return new Step.Ignore(letter);
+        if (reader.seriesOf
+                .apply(letter)
+                .filter(it -> Withdrawals.cover(facts, letter, it))
+                .isPresent()) return new Step.Discard(letter);
         if (isBehindAnother(letter)) return new Step.Wait(letter, new Obstacle.Queue());
         Obstacle passed = obstacleBehindAck(letter, place);
         if (passed != null) return new Step.Wait(letter, passed);

@@ -35,6 +35,7 @@ final class Progress {
     private final Table<Absent> absent;
     private final Table<GivenUp> givenUp;
     private final Table<MessageName> given;
+    private final Table<MessageName> metInSeries;
     private final Table<Labelled> labelled;
     private final Table<Long> due;
     private final Table<Long> stuck;
@@ -62,6 +63,7 @@ final class Progress {
                 it -> List.of(it.letter, it.rank, it.willCome),
                 in -> new GivenUp(in.position(), in.number(), in.flag()));
         given = space.names();
+        metInSeries = space.names();
         labelled = space.table(
                 it -> List.of(it.label, it.stream, it.isOwn), in -> new Labelled(in.number(), in.number(), in.flag()));
         due = space.numbers();
@@ -81,7 +83,7 @@ final class Progress {
         if (before <= forgottenBefore) return;
 
         forgottenBefore = before;
-        for (Table<?> table : List.of(places, keys, shown, absent, givenUp, given)) table.forget(before);
+        for (Table<?> table : List.of(places, keys, shown, absent, givenUp, given, metInSeries)) table.forget(before);
     }
 
     Place placeIn(long stream) {
@@ -122,6 +124,16 @@ final class Progress {
 
     long givenUpTo(long stream) {
         MessageName mark = given.first(stream);
+        return mark == null ? -1 : mark.seq();
+    }
+
+    void onMetInSeries(MessageName last) {
+        metInSeries.replace(last, last.stream());
+    }
+
+    /** The highest number that it has met in a {@link Series}, or -1. */
+    long metInSeries(long series) {
+        MessageName mark = metInSeries.first(series);
         return mark == null ? -1 : mark.seq();
     }
 

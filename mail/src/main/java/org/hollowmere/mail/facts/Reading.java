@@ -50,7 +50,7 @@ public final class Reading implements AutoCloseable {
         this.rows = rows;
         feed = ledger.store().letters();
         progress = new Progress(rows);
-        reader = new Planner.Reader(connection, new Labels(), progress, isNew);
+        reader = new Planner.Reader(connection, new Labels(), progress, isNew, ledger.store()::seriesOf);
     }
 
     /** The next few messages, or none if it has shown all that it can for now. */
@@ -155,6 +155,9 @@ public final class Reading implements AutoCloseable {
 
     private List<Showing> takePage(long now) throws StorageFailure {
         page.forEach(ledger::meet);
+        Withdrawals withdrawals = ledger.think(facts -> new Withdrawals(facts, progress, page, ledger.store()));
+        unlessFull(() -> ledger.write(withdrawals.skips));
+        ledger.change(_ -> withdrawals.commit());
         for (int plans = 0; plans < MAX_PLANS; plans++) {
             List<Step> steps = ledger.think(facts -> Planner.plan(facts, reader, page, now));
             if (steps.stream().anyMatch(it -> obstacleOf(it) instanceof Obstacle.Listing)) ledger.listAllThatAnswer();

@@ -24,10 +24,13 @@ import org.hollowmere.mail.box.Storage.Item;
 import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.box.Turns;
+import org.hollowmere.mail.drop.Heading;
 import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.LetterFeed;
 import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.Series;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.facts.StoredLetter;
 import org.hollowmere.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.store.client.Receipts;
@@ -216,6 +219,11 @@ public final class HostedMail implements MailStorage {
     @Override
     public void erasePicks(List<Position> positions) throws StorageFailure {
         records.erase(positions.stream().map(it -> new Name(Section.PICKS, it)).toList());
+    }
+
+    @Override
+    public Optional<Series> seriesOf(StoredLetter letter) {
+        return Heading.of(letter.header(), letter.from()).series();
     }
 
     @Override

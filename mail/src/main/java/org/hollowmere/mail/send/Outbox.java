@@ -22,6 +22,7 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.DropKey;
 import org.hollowmere.mail.drop.Heading;
+import org.hollowmere.mail.facts.Series;
 import org.hollowmere.mail.hosts.HostedDrop;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Reactor;
@@ -120,14 +121,14 @@ public final class Outbox implements Sleep.Listener {
      *
      * @param answers the ticket of the peer's stream that it answers, or empty
      */
-    public Heading headingOf(Stream stream, Object label, byte[] answers) {
+    public Heading headingOf(Stream stream, Object label, byte[] answers, Optional<Series> series) {
         boolean isToDrop = stream instanceof DropStream; // Its letters name the sender's drop anyway.
         Optional<DropAddress> replyTo =
                 Optional.ofNullable(sender.ownDrop).filter(_ -> !isToDrop).map(HostedDrop::address);
         byte[] ticket = isToDrop || replyTo.isPresent() || sender.publishes
                 ? Heading.ticket(sender.keys, stream.peer(), label)
                 : new byte[0];
-        return new Heading(replyTo, ticket, answers);
+        return new Heading(replyTo, ticket, answers, series);
     }
 
     /** The label of this sender's stream that a peer's message answers. */

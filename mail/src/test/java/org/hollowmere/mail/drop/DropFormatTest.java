@@ -16,6 +16,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.mail.facts.Series;
 import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.wire.DecryptionKey;
@@ -24,6 +25,7 @@ import org.hollowmere.store.wire.Suite;
 import org.junit.jupiter.api.Test;
 
 class DropFormatTest {
+    private static final Optional<Series> SERIES = Optional.of(new Series(-1, 7, 2));
     private static final Seed SENDER = seed(1);
     private static final GroupId GROUP = GroupId.of(seed(2));
     private static final List<Address> HOSTS = List.of(address(3), address(4), address(5));
@@ -101,10 +103,11 @@ class DropFormatTest {
     void aTicketGivesItsLabelOnlyToItsSenderAndOnlyFromItsPeer() {
         for (Object label : List.of("", "7", 7L, Long.MIN_VALUE, "\u20ac".repeat(256))) {
             byte[] ticket = Heading.ticket(SENDER, address(6), label);
-            byte[] header = new Heading(Optional.of(owner.address(HOSTS)), ticket, ticket).toBytes();
+            byte[] header = new Heading(Optional.of(owner.address(HOSTS)), ticket, ticket, SERIES).toBytes();
             Heading answer = Heading.of(header, address(6));
 
             assertThat(header).hasSizeLessThanOrEqualTo(Message.MAX_HEADER);
+            assertThat(answer.series()).isEqualTo(SERIES);
             assertThat(answer.answeredLabel(SENDER, address(6))).contains(label);
             assertThat(answer.answeredLabel(SENDER, address(7))).isEmpty();
             assertThat(answer.answeredLabel(seed(6), address(6))).isEmpty();
@@ -120,7 +123,7 @@ class DropFormatTest {
         for (int length = 0; length < 256; length += 16) {
             var plain = new Message(new byte[length]);
             Envelope answer =
-                    seal(of(plain.withHeader(new Heading(Optional.empty(), ticket, ticket).toBytes())), owner);
+                    seal(of(plain.withHeader(new Heading(Optional.empty(), ticket, ticket, SERIES).toBytes())), owner);
 
             assertThat(answer.sealed()).hasSameSizeAs(seal(of(plain), owner).sealed());
             assertThat(owner.open(answer).heading().answers()).isEqualTo(ticket);

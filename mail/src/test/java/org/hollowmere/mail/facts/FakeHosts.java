@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -52,6 +53,7 @@ final class FakeHosts {
     private final List<Host> hosts = List.of(new Host(), new Host(), new Host());
     final Set<Position> erased = new HashSet<>();
     final Set<Position> discarded = new HashSet<>();
+    final Map<Long, Series> series = new HashMap<>();
     long now = 20_000 * DAY;
     boolean hasLiar;
     boolean hasHadBreak;
@@ -151,6 +153,11 @@ final class FakeHosts {
                 @Override
                 public void close() {}
             };
+        }
+
+        @Override
+        public Optional<Series> seriesOf(StoredLetter letter) {
+            return Optional.ofNullable(series.get(letter.stream()));
         }
 
         @Override

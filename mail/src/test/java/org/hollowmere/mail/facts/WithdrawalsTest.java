@@ -1,0 +1,114 @@
+package org.hollowmere.mail.facts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hollowmere.mail.facts.FakeHosts.NOBODY;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Failed messages that turn up after the next stream of their series. */
+class WithdrawalsTest {
+    private final FakeHosts hosts = new FakeHosts();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theyAreShownToNoLaterRun(boolean usesDrop) throws Exception {
+        Sender first = stream(1, usesDrop, 0, 0);
+        first.send("confirmed");
+        StoredLetter late = first.write(true, "failed");
+        StoredLetter behind = first.write(false, "failed too");
+        StoredLetter ofSecond = stream(2, usesDrop, 3, 2).write(true, "failed on the next stream");
+        stream(3, usesDrop, 4, 3).send("later");
+        var run = new Run(hosts, NOBODY);
+        assertThat(run.read()).containsExactly("confirmed", "later");
+        run.ack(run.shown.getLast());
+        run.sweeper.sweep(true);
+
+        for (StoredLetter letter : new StoredLetter[] {late, behind, ofSecond}) hosts.store(letter, NOBODY);
+
+        assertThat(new Run(hosts, NOBODY).read()).containsExactly("confirmed");
+        assertThat(hosts.discarded).hasSize(3);
+    }
+
+    @Test
+    void oneThatCameInTimeStaysUntilItIsAcknowledged() throws Exception {
+        Sender first = stream(1, true, 0, 0);
+        first.send("failed, but stored");
+        StoredLetter late = first.write(false, "failed");
+        stream(2, true, 2, 2).send("later");
+        var run = new Run(hosts, NOBODY);
+        assertThat(run.read()).containsExactly("failed, but stored", "later");
+
+        hosts.store(late, NOBODY);
+
+        assertThat(run.read()).isEmpty();
+        assertThat(new Run(hosts, NOBODY).read()).containsExactly("failed, but stored", "later");
+    }
+
+    @Test
+    void aConfirmedOneIsShownHoweverLateItIsMet() throws Exception {
+        StoredLetter late = stream(1, true, 0, 0).write(true, "confirmed", "its receipt was cut off");
+        stream(2, true, 2, 1).send("later");
+        var run = new Run(hosts, NOBODY);
+        run.read();
+
+        hosts.store(late, NOBODY);
+
+        assertThat(run.read()).containsExactly("confirmed", "its receipt was cut off");
+    }
+
+    @Test
+    void theResendOfAWithdrawnOneIsShown() throws Exception {
+        StoredLetter late = stream(1, true, 0, 0).write(true, "keyed");
+        Sender second = stream(2, true, 1, 1);
+        second.send("later");
+        var run = new Run(hosts, NOBODY);
+        run.read();
+
+        hosts.store(late, NOBODY);
+        second.send("keyed");
+
+        assertThat(run.read()).containsExactly("keyed");
+        assertThat(run.shown.getLast().name()).isEqualTo(new MessageName(2, 1));
+    }
+
+    @Test
+    void soItIsIfAnotherRunHasPickedTheWithdrawnOne() throws Exception {
+        StoredLetter late = stream(1, true, 0, 0).send("keyed");
+        assertThat(new Run(hosts, NOBODY).read()).containsExactly("keyed");
+        Sender second = stream(2, true, 1, 1);
+        second.send("later");
+        hosts.lose(late);
+        var run = new Run(hosts, NOBODY);
+        run.read();
+
+        hosts.store(late, NOBODY);
+        second.send("keyed");
+
+        assertThat(run.read()).containsExactly("keyed");
+    }
+
+    @Test
+    void nothingIsShownBeforeTheWithdrawalIsOnTwoHosts() throws Exception {
+        StoredLetter late = stream(1, true, 0, 0).write(true, "failed");
+        stream(2, true, 1, 1).send("later");
+        var run = new Run(hosts, NOBODY);
+        hosts.failsWrite = () -> true;
+        assertThatThrownBy(run::read).isInstanceOf(StorageFailure.class);
+        hosts.failsWrite = () -> false;
+        assertThat(run.read()).containsExactly("later");
+        run.ack(run.shown.getLast());
+        run.sweeper.sweep(true);
+
+        hosts.store(late, NOBODY);
+
+        assertThat(new Run(hosts, 0).read()).isEmpty();
+    }
+
+    private Sender stream(long stream, boolean usesDrop, long first, long failed) {
+        hosts.series.put(stream, new Series(7, first, failed));
+        return new Sender(hosts, stream, usesDrop);
+    }
+}

@@ -1,0 +1,30 @@
+import { randomInt } from "node:crypto";
+
+/** Numbers the messages to one peer across their streams, so that a mailbox shows no failed one after a later one. */
+export class Series {
+  #id = randomInt(2 ** 48 - 1);
+  /** It counts refused ones too, so it is never too low. */ #written = 0;
+  /** Of the present stream. */ #first = 0;
+  /** Just before that. */ #failed = 0;
+  /** No message below this number may be withdrawn. */ #kept = 0;
+
+  beginStream() {
+    this.#first = this.#written;
+    this.#failed = this.#written - this.#kept;
+  }
+
+  /** @param {boolean} mayBeWithdrawn */
+  onWritten(mayBeWithdrawn) {
+    this.#written++;
+    if (!mayBeWithdrawn) this.#kept = this.#written;
+  }
+
+  /** @param {number} seq */
+  onDelivered(seq) {
+    this.#kept = Math.max(this.#kept, this.#first + seq + 1);
+  }
+
+  toJSON() {
+    return [this.#id, this.#first, this.#failed];
+  }
+}
