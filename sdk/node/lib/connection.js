@@ -8,6 +8,11 @@ import { HollowmereError } from "./errors.js";
 /** What every request gets in place of its reply, once the connection has ended. */
 export const DISCONNECTED = { ok: false, error: "disconnected", hint: "The connection to the router has ended." };
 
+/** @param {Line} request */
+export function fieldsOf(request) {
+  return JSON.stringify(request).slice(1, -1);
+}
+
 /** One connection to the application socket. It always reads, so that no reply is stuck behind a message. */
 export class Connection {
   hasEnded = false;
@@ -47,11 +52,16 @@ export class Connection {
 
   /** @param {Line} request @param {(reply: Line) => void} [onReply] */
   write(request, onReply) {
+    this.writeFields(fieldsOf(request), onReply);
+  }
+
+  /** @param {string} fields which are JSON already, without their braces @param {(reply: Line) => void} [onReply] */
+  writeFields(fields, onReply) {
     if (this.hasEnded) return onReply?.(DISCONNECTED);
-    const line = JSON.stringify({ id: ++this.#lastId, ...request });
+    this.#lastId++;
     if (onReply) this.#replies.set(this.#lastId, onReply);
     if (!this.#unwritten) process.nextTick(() => this.#flush());
-    this.#unwritten += line + "\n";
+    this.#unwritten += `{"id":${this.#lastId},${fields}}\n`;
   }
 
   /** @param {Line} request @returns {Promise<Line>} */
@@ -77,12 +87,12 @@ export class Connection {
 
   /** @param {string} chunk */
   #read(chunk) {
-    const lines = chunk.split("\n");
-    lines[0] = this.#unfinished + lines[0];
-    this.#unfinished = lines.pop() ?? "";
-    for (const text of lines) {
+    const end = chunk.lastIndexOf("\n");
+    if (end < 0) return void (this.#unfinished += chunk);
+    const lines = this.#unfinished + chunk.slice(0, end).replaceAll("\n", ","); // One call of the parser for all is quicker.
+    this.#unfinished = chunk.slice(end + 1);
+    for (const line of JSON.parse(`[${lines}]`)) {
       if (this.hasEnded) return;
-      const line = JSON.parse(text);
       if ("event" in line) {
         this.#onEvent(line);
       } else {

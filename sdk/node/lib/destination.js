@@ -152,6 +152,7 @@ export class Destination {
    * @param {string} op @param {Line} [fields]
    */
   call(op, fields) {
+    this.#inbox.session.writeAcks(); // Requests take effect in order.
     return this.#inbox.session.connection.call({ op, ...fields });
   }
 

@@ -1,4 +1,4 @@
-import { DISCONNECTED } from "./connection.js";
+import { DISCONNECTED, fieldsOf } from "./connection.js";
 import { Failed } from "./errors.js";
 import { isOurs, newLabel } from "./labels.js";
 import { Lane, SendQueue } from "./send-queue.js";
@@ -29,7 +29,7 @@ export class Outbox {
   /** @type {Map<string, Lane>} Those whose stream has not ended. */ #byLabel = new Map();
   /** @type {Set<Lane>} */ #lingeringQuestions = new Set();
   /** @type {Set<Lane>} */ #lingeringAnswers = new Set();
-  /** @type {Map<string, {lane: Lane, letter: Letter}>} */ #accepted = new Map();
+  /** @type {Map<string, {lane: Lane, letters: Map<number, Letter>}>} By label and `seq`. */ #accepted = new Map();
   /** @type {Map<string, Series>} By peer, until a later message has its receipt. */ #inDoubt = new Map();
   /** @type {NodeJS.Timeout | undefined} */ #patience;
 
@@ -101,18 +101,19 @@ export class Outbox {
     this.#connection = undefined;
     this.#closed = forGood;
     this.#queue.setWindow(0);
-    for (const { lane, letter } of this.#accepted.values()) this.#settle(lane, letter, CUT_OFF);
+    for (const { lane, letters } of this.#accepted.values()) letters.forEach((letter) => this.#settle(lane, letter, CUT_OFF));
     this.#accepted.clear();
     this.#giveUp(); // They must not pass an earlier message whose fate is unknown.
   }
 
   /** @param {Line} event */
   onOutcome(event) {
-    const name = `${event.seq} ${event.stream}`;
-    const accepted = this.#accepted.get(name);
-    if (!accepted) return;
-    this.#accepted.delete(name);
-    const { lane, letter } = accepted;
+    const accepted = this.#accepted.get(event.stream);
+    const letter = accepted?.letters.get(event.seq);
+    if (!accepted || !letter) return;
+    const { lane, letters } = accepted;
+    letters.delete(event.seq);
+    if (letters.size === 0) this.#accepted.delete(event.stream);
     if (lane.answers && event.event === "delivered" && ("until" in event || lane.label !== lane.answers)) {
       this.#linger(lane); // We opened its stream. One that the asker opened is the asker's to close.
     }
@@ -197,14 +198,15 @@ export class Outbox {
       if (lane.waiting.length === 0) this.#forgetIfDone(lane);
       return;
     }
-    const answers = lane.answers === lane.label ? undefined : lane.answers;
-    const series = lane.isOpen ? undefined : lane.series;
-    const request = { op: "send", stream: lane.label, ...letter.fields, answers, series, data: letter.base64 };
+    const { to, key } = letter.fields;
+    const { label: stream, series } = lane;
+    const answers = lane.answers === stream ? undefined : lane.answers;
+    const fields = fieldsOf(lane.isOpen ? { stream, key } : { stream, key, to, answers, series });
     // At an address, a resend may be confirmed because its original is there.
-    lane.series?.onWritten(letter.fields.key === undefined || isDrop(lane.peer));
+    lane.series?.onWritten(key === undefined || isDrop(lane.peer));
     lane.unsettled++;
     this.#queue.onWritten(lane, letter);
-    this.#connection.write(request, this.#onReply.bind(this, lane, letter));
+    this.#connection.writeFields(`"op":"send",${fields},"data":"${letter.base64}"`, this.#onReply.bind(this, lane, letter));
   }
 
   /** @param {Lane} lane @param {Letter} letter @param {Line} reply */
@@ -213,7 +215,8 @@ export class Outbox {
     if (reply.ok) {
       lane.isOpen = true;
       letter.base64 = "";
-      this.#accepted.set(`${reply.seq} ${lane.label}`, { lane, letter });
+      if (!this.#accepted.has(lane.label)) this.#accepted.set(lane.label, { lane, letters: new Map() });
+      this.#accepted.get(lane.label)?.letters.set(reply.seq, letter);
       return;
     }
     lane.unsettled--;

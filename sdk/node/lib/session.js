@@ -27,6 +27,8 @@ export class Session {
   /** @type {Map<string, {from: number, until: number}>} */ #dropped = new Map();
   /** @type {Map<string, Held>} */ #held = new Map();
   /** @type {Map<string, number>} */ #unacked = new Map();
+  /** @type {Map<string, {seq: number, counted: Promise<unknown>, write: () => void}>} The program's, of this turn. */
+  #liveAcks = new Map();
   /** @type {Map<string, number>} */ #refusedAcks = new Map();
 
   /** @param {Connection} connection @param {Outbox} outbox @param {boolean} isMailbox */
@@ -69,13 +71,19 @@ export class Session {
     this.#held.set(streamId, { first, last: seq, until: this.isMailbox ? Infinity : now + STREAM_ENDS_MILLIS, finished });
   }
 
-  /** @param {Message} message @returns {Promise<unknown>} */
+  /**
+   * A live stream's acks of one turn of the loop are joined. A mailbox frees room sooner if each has its own.
+   * @param {Message} message @returns {Promise<unknown>}
+   */
   ack({ streamId, seq }) {
     if (this.#isDropped(streamId, seq)) {
       return Promise.reject(new HollowmereError("timeout", "A message of that stream came too late."));
     }
     this.#release(streamId, seq);
-    return this.connection.call({ op: "ack", stream: streamId, seq });
+    if (this.isMailbox) return this.connection.call({ op: "ack", stream: streamId, seq });
+    const joined = this.#liveAcks.get(streamId) ?? this.#newLiveAck(streamId);
+    joined.seq = Math.max(joined.seq, seq);
+    return joined.counted;
   }
 
   /**
@@ -94,6 +102,8 @@ export class Session {
   }
 
   writeAcks() {
+    for (const { write } of this.#liveAcks.values()) write();
+    this.#liveAcks.clear();
     for (const [stream, seq] of this.#unacked) {
       this.connection.write({ op: "ack", stream, seq }, (reply) => this.#onAck(stream, seq, reply));
     }
@@ -112,6 +122,19 @@ export class Session {
       this.#outbox.reply(stream, peer, letter, { isStored: this.isMailbox, ...how });
     }
     return letter.receipt;
+  }
+
+  /** @param {string} stream */
+  #newLiveAck(stream) {
+    if (this.#liveAcks.size === 0) process.nextTick(() => this.writeAcks());
+    let write = () => {};
+    /** @type {Promise<unknown>} */
+    const counted = new Promise((resolve) => {
+      write = () => resolve(this.connection.call({ op: "ack", stream, seq: joined.seq }));
+    });
+    const joined = { seq: -1, counted, write };
+    this.#liveAcks.set(stream, joined);
+    return joined;
   }
 
   /** @param {string} streamId @param {number} seq which the program has acknowledged */

@@ -1,3 +1,5 @@
+/** @param {Line} request */
+export function fieldsOf(request: Line): string;
 export namespace DISCONNECTED {
     let ok: boolean;
     let error: string;
@@ -14,6 +16,8 @@ export class Connection {
     connect(data: string): Promise<void>;
     /** @param {Line} request @param {(reply: Line) => void} [onReply] */
     write(request: Line, onReply?: (reply: Line) => void): void;
+    /** @param {string} fields which are JSON already, without their braces @param {(reply: Line) => void} [onReply] */
+    writeFields(fields: string, onReply?: (reply: Line) => void): void;
     /** @param {Line} request @returns {Promise<Line>} */
     call(request: Line): Promise<Line>;
     /** What has been written is still sent, as far as the router takes it at once. */

@@ -22,7 +22,10 @@ export class Session {
     drop(streamId: string, seq: number): void;
     /** @param {Message} message */
     hold({ streamId, seq }: Message): void;
-    /** @param {Message} message @returns {Promise<unknown>} */
+    /**
+     * A live stream's acks of one turn of the loop are joined. A mailbox frees room sooner if each has its own.
+     * @param {Message} message @returns {Promise<unknown>}
+     */
     ack({ streamId, seq }: Message): Promise<unknown>;
     /**
      * For a message that nobody waits on. One ack then covers all of its stream from this turn of the loop.

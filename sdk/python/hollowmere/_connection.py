@@ -2,6 +2,7 @@ import asyncio
 import json
 import os
 from collections.abc import Callable
+from functools import partial
 from typing import Any, cast
 
 from hollowmere._errors import HollowmereError
@@ -13,6 +14,20 @@ OnReply = Callable[[Line], None]
 DISCONNECTED: Line = {"ok": False, "error": "disconnected", "hint": "The connection to the router has ended."}
 
 encode = json.JSONEncoder(separators=(",", ":")).encode
+
+
+def fields_of(request: Line) -> str:
+    return encode(request)[1:-1]
+
+
+def resolve(futures: list[asyncio.Future[Line]], reply: Line) -> None:
+    for future in futures:
+        if future.done():
+            continue
+        if reply["ok"]:
+            future.set_result(reply)
+        else:
+            future.set_exception(HollowmereError(reply["error"], reply["hint"]))
 
 
 class Connection(asyncio.Protocol):
@@ -39,36 +54,30 @@ class Connection(asyncio.Protocol):
             raise HollowmereError("disconnected", hint) from None
 
     def write(self, request: Line, on_reply: OnReply | None = None) -> None:
+        self.write_fields(fields_of(request), on_reply)
+
+    def write_fields(self, fields: str, on_reply: OnReply | None) -> None:
+        """They are JSON already, without their braces."""
         if self.ended.is_set():
             if on_reply:
                 on_reply(DISCONNECTED)
             return
         self._last_id += 1
-        line = encode({"id": self._last_id, **request})
         if on_reply:
             self._replies[self._last_id] = on_reply
         if not self._unwritten:
-            self.loop.call_soon(self._flush)
-        self._unwritten.append(line)
+            self.loop.call_soon(self.flush)
+        self._unwritten.append(f'{{"id":{self._last_id},{fields}}}\n')
 
     def call(self, request: Line) -> asyncio.Future[Line]:
         future: asyncio.Future[Line] = self.loop.create_future()
-
-        def on_reply(reply: Line) -> None:
-            if future.done():
-                return
-            if reply["ok"]:
-                future.set_result(reply)
-            else:
-                future.set_exception(HollowmereError(reply["error"], reply["hint"]))
-
-        self.write(request, on_reply)
+        self.write(request, partial(resolve, [future]))
         return future
 
     def close(self) -> None:
         """What has been written is still sent, as far as the router takes it at once."""
         if hasattr(self, "_transport"):
-            self._flush()
+            self.flush()
             self._transport.abort()
         self.connection_lost(None)
 
@@ -80,9 +89,9 @@ class Connection(asyncio.Protocol):
         if not newline:
             self._unfinished += rest
             return
-        lines = (self._unfinished + whole).decode().split("\n")
+        lines = (self._unfinished + whole).decode().replace("\n", ",")  # One call of the parser for all is quicker.
         self._unfinished = bytearray(rest)
-        for line in map(json.loads, lines):
+        for line in json.loads(f"[{lines}]"):
             if self.ended.is_set():
                 return
             if "event" in line:
@@ -96,7 +105,7 @@ class Connection(asyncio.Protocol):
         for on_reply in unanswered.values():
             on_reply(DISCONNECTED)
 
-    def _flush(self) -> None:
+    def flush(self) -> None:
         if self._unwritten and not self._transport.is_closing():
-            self._transport.write(("\n".join(self._unwritten) + "\n").encode())
+            self._transport.write("".join(self._unwritten).encode())
         self._unwritten.clear()

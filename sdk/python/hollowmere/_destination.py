@@ -125,6 +125,7 @@ class Destination:
 
     async def call(self, op: str, **fields: Any) -> dict[str, Any]:
         """Any other request of the application socket, such as `status`, `ping` or `wake`."""
+        self._inbox.session.write_acks()  # Requests take effect in order.
         return await self._inbox.session.connection.call({"op": op, **fields})
 
     async def close(self) -> None:

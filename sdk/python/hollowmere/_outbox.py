@@ -3,7 +3,7 @@ from binascii import b2a_base64
 from collections import OrderedDict, defaultdict
 from functools import partial
 
-from hollowmere._connection import DISCONNECTED, Connection, Line
+from hollowmere._connection import DISCONNECTED, Connection, Line, encode, fields_of
 from hollowmere._errors import Failed
 from hollowmere._labels import is_ours, new_label
 from hollowmere._letter import Letter
@@ -161,18 +161,17 @@ class Outbox:
             if not lane.waiting:
                 self._forget_if_done(lane)
             return
-        request: Line = {"op": "send", "stream": lane.label, **letter.fields}
-        if lane.answers and lane.answers != lane.label:
-            request["answers"] = lane.answers
-        if series := lane.series:
-            if not lane.is_open:
-                request["series"] = (series.id, series.first, series.failed)
-            # At an address, a resend may be confirmed because its original is there.
-            series.on_written(may_be_withdrawn="key" not in request or is_drop(lane.peer))
-        request["data"] = b2a_base64(letter.content, newline=False).decode()
+        fields = f'"op":"send","stream":{encode(lane.label)}'
+        if not lane.is_open and (opening := opening_of(lane, letter)):
+            fields += "," + fields_of(opening)
+        if "key" in letter.fields:
+            fields += f',"key":{encode(letter.fields["key"])}'
+        if lane.series:  # At an address, a resend may be confirmed because its original is there.
+            lane.series.on_written(may_be_withdrawn="key" not in letter.fields or is_drop(lane.peer))
+        data = b2a_base64(letter.content, newline=False).decode()
         lane.unsettled += 1
         self._queue.on_written(lane, letter)
-        self._connection.write(request, partial(self._on_reply, lane, letter))
+        self._connection.write_fields(f'{fields},"data":"{data}"', partial(self._on_reply, lane, letter))
 
     def _on_reply(self, lane: Lane, letter: Letter, reply: Line) -> None:
         self._queue.on_answered(lane, letter)
@@ -226,6 +225,16 @@ class Outbox:
         if self._patience:
             self._patience.cancel()
             self._patience = None
+
+
+def opening_of(lane: Lane, letter: Letter) -> Line:
+    """The fields that a send needs until its stream is open."""
+    opening: Line = {"to": letter.fields["to"]} if "to" in letter.fields else {}
+    if lane.answers and lane.answers != lane.label:
+        opening["answers"] = lane.answers
+    if lane.series:
+        opening["series"] = (lane.series.id, lane.series.first, lane.series.failed)
+    return opening
 
 
 def peer_of(to: str) -> str:

@@ -5,7 +5,7 @@ from collections import OrderedDict
 from dataclasses import dataclass
 from functools import partial
 
-from hollowmere._connection import DISCONNECTED, Connection, Line
+from hollowmere._connection import DISCONNECTED, Connection, Line, resolve
 from hollowmere._errors import LOG, Failed, HollowmereError
 from hollowmere._letter import Letter, Receipt
 from hollowmere._message import Message
@@ -40,6 +40,7 @@ class Session:
         self._dropped: OrderedDict[str, tuple[int, float]] = OrderedDict()  # From which seq, and until when.
         self._held: OrderedDict[str, Held] = OrderedDict()
         self._unacked: dict[str, int] = {}
+        self._live_acks: dict[str, tuple[int, list[asyncio.Future[Line]]]] = {}  # The program's, of this turn.
         self._refused_acks: dict[str, int] = {}
 
     def admits(self, message: Message) -> bool:
@@ -67,12 +68,22 @@ class Session:
             held.until = now + STREAM_ENDS_SECONDS
 
     def ack(self, message: Message) -> asyncio.Future[Line]:
-        if not self._is_dropped(message.stream_id, message.seq):
-            self._release(message)
-            return self.connection.call({"op": "ack", "stream": message.stream_id, "seq": message.seq})
-        refused: asyncio.Future[Line] = self.connection.loop.create_future()
-        refused.set_exception(HollowmereError("timeout", "A message of that stream came too late."))
-        return refused
+        """A live stream's acks of one turn of the loop are joined. A mailbox frees room sooner if each has its own."""
+        stream_id = message.stream_id
+        counted: asyncio.Future[Line] = self.connection.loop.create_future()
+        if self._is_dropped(stream_id, message.seq):
+            counted.set_exception(HollowmereError("timeout", "A message of that stream came too late."))
+            return counted
+        self._release(message)
+        if self.is_mailbox:
+            self.connection.write({"op": "ack", "stream": stream_id, "seq": message.seq}, partial(resolve, [counted]))
+            return counted
+        if not self._live_acks:
+            self.connection.loop.call_soon(self._flush_acks)
+        seq, joined = self._live_acks.get(stream_id) or (-1, [])
+        joined.append(counted)
+        self._live_acks[stream_id] = (max(seq, message.seq), joined)
+        return counted
 
     def ack_soon(self, stream_id: str, seq: int) -> None:
         """For a message that nobody waits on. One ack then covers all of its stream from this turn of the loop."""
@@ -86,6 +97,9 @@ class Session:
         self._unacked[stream_id] = max(seq, self._unacked.get(stream_id, seq))
 
     def write_acks(self) -> None:
+        live, self._live_acks = self._live_acks, {}
+        for stream_id, (seq, joined) in live.items():
+            self.connection.write({"op": "ack", "stream": stream_id, "seq": seq}, partial(resolve, joined))
         unacked, self._unacked = self._unacked, {}
         for stream_id, seq in unacked.items():
             self.connection.write({"op": "ack", "stream": stream_id, "seq": seq}, partial(self._on_ack, stream_id, seq))
@@ -99,6 +113,10 @@ class Session:
         else:
             self._outbox.reply(stream, peer, letter, self.is_mailbox, is_response, anew)
         return letter.receipt
+
+    def _flush_acks(self) -> None:
+        self.write_acks()
+        self.connection.flush()
 
     def _release(self, acknowledged: Message) -> None:
         held = self._held.get(acknowledged.stream_id)

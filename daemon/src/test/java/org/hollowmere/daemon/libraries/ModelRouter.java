@@ -33,6 +33,7 @@ final class ModelRouter {
     private static final class Outgoing {
         final Queue<Fields> waiting = new ArrayDeque<>();
         final Queue<Map.Entry<Long, Fields>> accepted = new ArrayDeque<>();
+        String to = "";
         /** Its peer, if it carries the program's plain sends. */
         String sendsTo = "";
 
@@ -83,7 +84,11 @@ final class ModelRouter {
             socket.refuse(request, "stream_closed");
         } else {
             stream.waiting.add(request);
-            if (textOf(request).startsWith("send-")) stream.sendsTo = request.text("to");
+            if (request.all().get("to") instanceof String to) stream.to = to;
+            if (textOf(request).startsWith("send-")) {
+                assertThat(stream.to).as("the peer that its first send named").isNotEmpty();
+                stream.sendsTo = stream.to;
+            }
             assertThat(outgoing.values().stream()
                             .flatMap(it -> it.waiting.stream())
                             .mapToInt(

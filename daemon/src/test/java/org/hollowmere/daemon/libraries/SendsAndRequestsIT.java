@@ -3,6 +3,7 @@ package org.hollowmere.daemon.libraries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.daemon.libraries.ScriptedRouter.textOf;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.hollowmere.client.Fields;
@@ -149,6 +150,29 @@ class SendsAndRequestsIT extends ScriptedCases {
     }
 
     @ForHandlers
+    void aKeyGoesWithEachSendButThePeerOnlyUntilItsStreamIsOpen(Library library) throws Exception {
+        start(library, "live");
+        puppet.tell("send them first; send them second");
+        List<Fields> opening = List.of(router.next("send"), router.next("send"));
+        assertThat(opening).map(send -> send.text("to")).containsOnly("them");
+        for (Fields send : opening) router.deliver(send);
+        puppet.lines(2);
+
+        puppet.tell("keyed them \"a\\key\"");
+        assertThat(router.next("send").all()).containsEntry("key", "\"a\\key\"").doesNotContainKey("to");
+    }
+
+    @ForHandlers
+    void theAcksOfOneTurnAreJoinedForALiveStream(Library library) throws Exception {
+        assertThat(acksOfThreeMessages(library, "live", live())).containsExactly(2L);
+    }
+
+    @ForHandlers
+    void butNotForAStoredOne(Library library) throws Exception {
+        assertThat(acksOfThreeMessages(library, "file")).containsExactly(0L, 1L, 2L);
+    }
+
+    @ForHandlers
     void aMessageOfUnknownFateIsNotSentAgainUnasked(Library library) throws Exception {
         assertThat(sendsAfterAnUnknownOne(library, "box"))
                 .map(ScriptedRouter::textOf)
@@ -257,6 +281,18 @@ class SendsAndRequestsIT extends ScriptedCases {
         start(library, "file");
         puppet.tell("pester them");
         for (int restart = 0; restart < 10; restart++) router.open();
+    }
+
+    private List<Long> acksOfThreeMessages(Library library, String keeping, Object... fields) throws Exception {
+        start(library, keeping);
+        for (int seq = 0; seq < 3; seq++) {
+            router.show("them", "in", seq, "text", fields);
+            assertThat(puppet.tell("keep").line()).isEqualTo("kept text");
+        }
+        puppet.tell("finish");
+        var seqs = new ArrayList<Long>();
+        while (!seqs.contains(2L)) seqs.add(router.read().number("seq"));
+        return seqs;
     }
 
     /** Returns the label of a keyed request that has timed out. */
