@@ -36,6 +36,10 @@ public final class NameSearch {
     private static final Pattern HOME = Pattern.compile(
             "(?i)(?:(?<!\\w)|(?:(?:file|smb)://|\\\\\\\\)[\\w.-]++|/mnt/[a-z]|/var)[/\\\\](?:Users|home|Documents and Settings)[/\\\\]+([^/\\\\\\p{Cntrl}\"<,;]{1,64})");
 
+    /** Every match of that has one of these. */
+    private static final List<String> HOME_ENDINGS =
+            List.of("home/", "home\\", "users/", "users\\", "settings/", "settings\\");
+
     /** The formats' own identifiers, which name companies. */
     private static final Pattern SCHEMA = Pattern.compile("(http://schemas\\.|application/vnd\\.|urn:)\\S*");
 
@@ -50,8 +54,11 @@ public final class NameSearch {
 
     private static final Pattern MARKS = Pattern.compile("\\p{M}+");
 
-    /** Each letter's {@link #unmarked} form, once it has been met. Normalising whole texts made binary files slow to search. */
-    private static final String[] UNMARKED = new String[Character.MAX_VALUE + 1];
+    private static final LetterMap UNMARKED = new LetterMap(NameSearch::unmarked);
+
+    /** A sigma has another small form at the end of a word. */
+    private static final LetterMap FOLDED =
+            new LetterMap(letter -> unmarked(letter).toLowerCase(Locale.ROOT).replace('ς', 'σ'));
 
     /** No path, address or number. */
     private static final Pattern PERSON = Pattern.compile("[\\p{L}\\p{M} .,'’-]+");
@@ -161,29 +168,13 @@ public final class NameSearch {
     }
 
     private static List<String> words(String name) {
-        return WORD.matcher(folded(name)).results().map(MatchResult::group).toList();
-    }
-
-    private static String folded(String text) {
-        return unmarked(text).toLowerCase(Locale.ROOT);
+        return WORD.matcher(FOLDED.apply(name))
+                .results()
+                .map(MatchResult::group)
+                .toList();
     }
 
     /** Names are often typed without their accents, and with the nearest letters that a keyboard or a code page has. */
-    private static String unmarked(String text) {
-        var plain = new StringBuilder(text.length());
-        for (int at = 0; at < text.length(); ) {
-            int letter = text.codePointAt(at);
-            at += Character.charCount(letter);
-            if (letter < 0x80) plain.append((char) letter);
-            else if (!Character.isBmpCodePoint(letter)) plain.append(unmarked(letter));
-            else {
-                if (UNMARKED[letter] == null) UNMARKED[letter] = unmarked(letter);
-                plain.append(UNMARKED[letter]);
-            }
-        }
-        return plain.toString();
-    }
-
     private static String unmarked(int letter) {
         String apart = Normalizer.normalize(Character.toString(letter), Normalizer.Form.NFKD);
         return inArabicLetters(MARKS.matcher(apart).replaceAll("")).replace('ı', 'i');
@@ -283,23 +274,28 @@ public final class NameSearch {
     }
 
     private static String unescaped(String text) {
-        return ESCAPE.matcher(text.replaceAll("\\\\[nrt]", " "))
+        String spaced = text.replace("\\n", " ").replace("\\r", " ").replace("\\t", " ");
+        if (!spaced.contains("\\u") && !spaced.contains("&#")) return spaced;
+
+        return ESCAPE.matcher(spaced)
                 .replaceAll(it -> Matcher.quoteReplacement(Character.toString(
                         it.group(1) == null ? Integer.parseInt(it.group(2)) : Integer.parseInt(it.group(1), 16))));
     }
 
     private void searchText(String text) {
-        String folded = folded(text);
+        String folded = FOLDED.apply(text);
         for (Name name : names) {
-            if (folded.contains(name.key) && name.spellings.matcher(folded).find()) add(name.written);
+            if (folded.contains(name.key)
+                    && !found.contains(name.written)
+                    && name.spellings.matcher(folded).find()) add(name.written);
         }
         for (Surname surname : surnames) {
             if (!folded.contains(surname.key)
                     || found.stream().anyMatch(it -> words(it).contains(surname.key))) continue;
-            Matcher match = surname.spellings.matcher(unmarked(text));
+            Matcher match = surname.spellings.matcher(UNMARKED.apply(text));
             if (match.find()) add(match.group());
         }
-        if (homeFolders && (folded.contains("home") || folded.contains("users") || folded.contains("settings"))) {
+        if (homeFolders && HOME_ENDINGS.stream().anyMatch(folded::contains)) {
             HOME.matcher(text).results().forEach(path -> add(path.group()));
         }
     }
