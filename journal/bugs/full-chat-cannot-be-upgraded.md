@@ -1,7 +1,7 @@
 # A long encrypted chat needs free room for its upgrade
 
     Status: fixed
-    Test: FullDiskTest.anEncryptedFileIsUpgradedInTheRoomThatItsJournalKeeps
+    Test: FullDiskTest.anEncryptedFileIsUpgradedInTheRoomThatItsJournalKeeps, FullDiskTest.theJournalTakesItsReserveOnlyAfterAnUpgrade
 
 **Found by** a model that was attacking the cures of b664abbb's bugs, on real processes.
 

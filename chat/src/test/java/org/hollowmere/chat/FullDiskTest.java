@@ -32,6 +32,7 @@ class FullDiskTest {
     private final Path root;
     private final Path disk;
     private long peak;
+    private long usedAtFirstQuestion = -1;
 
     /** The disk fails when it has been asked so often for its free space. */
     private int questionsUntilFailure = Integer.MAX_VALUE;
@@ -121,6 +122,42 @@ class FullDiskTest {
     }
 
     @Test
+    void theJournalTakesItsReserveOnlyAfterAnUpgrade() throws Exception {
+        Path file = disk.resolve("chat.db");
+        ChatLock lock = new Person(disk, "").with("a passphrase").lock();
+        try (var chat = ChatFile.open(file, InstantSource.system(), lock)) {
+            chat.database.update("INSERT INTO delivery (message, person) VALUES (1, 1)");
+            chat.database.update("DELETE FROM disguised");
+        }
+        Path journal = disk.resolve("chat.db-journal");
+        Files.deleteIfExists(journal);
+        long before = used();
+
+        try (var _ = ScopedValue.where(Platform.SIMULATED, platformWithSmallDisk())
+                .call(() -> ChatFile.open(file, InstantSource.system(), lock))) {
+            assertThat(usedAtFirstQuestion - before)
+                    .as("taken before the upgrade's first step")
+                    .isBetween(0L, 64L << 10);
+            assertThat(Files.size(journal)).isGreaterThanOrEqualTo(384 << 10);
+        }
+    }
+
+    @Test
+    void theJournalKeepsItsReserveThroughMessagesErasingAndARestart() throws Exception {
+        Path ledger = Files.write(root.resolve("ledger.bin"), new byte[2 << 20]);
+        Path journal = disk.resolve("chat.db-journal");
+        onSmallDisk((ada, ben) -> {
+            ada.type("/file " + ledger);
+            carry(ada, ben);
+            assertThat(Files.size(journal)).isGreaterThanOrEqualTo(384 << 10);
+            assertThat(ben.type("/delete 1")).isTrue();
+            assertThat(Files.size(journal)).isGreaterThanOrEqualTo(384 << 10);
+            ben.restart();
+            assertThat(Files.size(journal)).isGreaterThanOrEqualTo(384 << 10);
+        });
+    }
+
+    @Test
     void anUpgradeThatIsCutShortAgainAndAgainChangesEachRowOnce() throws Exception {
         Path file = disk.resolve("chat.db");
         ChatLock lock = new Person(disk, "").with("a passphrase").lock();
@@ -187,6 +224,7 @@ class FullDiskTest {
         Disk small = proxy(Disk.class, (_, method, values) -> {
             boolean isSmall = values[values.length - 1] instanceof Path path && path.startsWith(disk);
             if (isSmall && method.getName().equals("freeSpace")) {
+                if (usedAtFirstQuestion < 0) usedAtFirstQuestion = used();
                 if (questionsUntilFailure-- == 0) throw new IOException("the disk has gone");
                 return Math.max(0, DISK_BYTES - used());
             }
