@@ -107,6 +107,11 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
         end();
     }
 
+    @Override
+    public boolean hasApplication() {
+        return socket.isHeldByApplication();
+    }
+
     private void pumpToPeer() throws IOException {
         socket.watchInput(stream.fillFrom(socket));
         if (hasClientSpoken()) pause.cancel();

@@ -6,7 +6,6 @@ import static org.hollowmere.daemon.bytes.TcpApp.Ending.CLOSED;
 import static org.hollowmere.daemon.bytes.TcpApp.Ending.RESET;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -28,7 +27,6 @@ import org.hollowmere.node.SocketOwners;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two TCP connections joined by a byte stream. Times are virtual, so they count round trips and not speed. */
 class SpliceTest {
@@ -196,9 +194,6 @@ class SpliceTest {
 
     /** Half of that speed, in the steps in which a kernel with large buffers shows it. */
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/steady-slow-reader-is-reset.md",
-            withExceptions = {IOException.class, UncheckedIOException.class, AssertionError.class})
     void norIsOneToAReaderOf500BytesASecond() throws IOException {
         TcpApp client = bench.connect(port);
         TcpApp service = server.accept();
@@ -213,6 +208,22 @@ class SpliceTest {
         client.close();
         assertThat(service.ending()).isEqualTo(CLOSED);
         assertThat(service.poll()).isEqualTo(rest.capacity());
+    }
+
+    @Test
+    void anUploadThatNobodyReadsEndsWithinFiveMinutesOfItsApplication() throws IOException {
+        TcpApp client = bench.connect(port);
+        var _ = server.accept();
+        ByteBuffer rest = ByteBuffer.allocate(40 << 20);
+        for (int second = 0; second < 1_000; second++) {
+            offerSome(client, rest, 0);
+            reactor.runFor(1_000);
+        }
+        assertThat(visitor.isIdle()).isFalse();
+
+        client.close();
+        reactor.runFor(310_000);
+        assertThat(visitor.isIdle()).isTrue();
     }
 
     /** The buffers on the way take all of it at once, so the half-close comes long before the reader is done. */
