@@ -21,6 +21,9 @@ import org.hollowmere.text.Language;
 final class CleanerProcess implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofMinutes(30);
 
+    /** For a shorter file the optimising compiler doubles the CPU, and its code comes too late to gain. */
+    private static final long LEAST_OPTIMISED_BYTES = 64 << 10;
+
     private static final List<String> OPTIONS = List.of(
             "-XX:+UseSerialGC",
             "-XX:MaxRAMPercentage=40",
@@ -52,6 +55,7 @@ final class CleanerProcess implements AutoCloseable {
         var builder = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString());
         builder.command().addAll(OPTIONS);
+        if (length < LEAST_OPTIMISED_BYTES) builder.command().add("-XX:TieredStopAtLevel=1");
         builder.command().addAll(List.of("-cp", System.getProperty("java.class.path"), CleanerMain.class.getName()));
         builder.environment().keySet().removeIf(name -> name.startsWith("HOLLOWMERE_"));
         process = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();

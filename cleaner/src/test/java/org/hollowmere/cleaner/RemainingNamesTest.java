@@ -131,6 +131,9 @@ class RemainingNamesTest {
                 "José García López | Jose Garcia",
                 "Dr. Wei Wu | Wei Wu",
                 "DUPONT Marie | Mme Dupont",
+                "Νίκος Λύρας | ΝΙΚΟΣΛΥΡΑΣ",
+                "Jo Griffin | ㍿ 한글 Jo Griﬃn",
+                "Jo Bloggs | 𝐉𝐨 𝐁𝐥𝐨𝐠𝐠𝐬",
                 "Ali Yılmaz | ALI YILMAZ",
                 "علی کریمی | علي كريمي",
                 "Jo Bloggs | to\\nBloggs"
