@@ -3,13 +3,19 @@ package org.hollowmere.newsroom.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.hollowmere.attachment.Attachment;
 import org.hollowmere.cleaner.MetadataCleaner;
+import org.hollowmere.cleaner.Screener;
+import org.hollowmere.cleaner.Screening;
 import org.hollowmere.text.Problem;
 import org.hollowmere.text.Text;
 import org.junit.jupiter.api.Test;
@@ -18,9 +24,32 @@ import org.junit.jupiter.api.Test;
 class ComposerTest {
     private static final String DONE = "\"done\"";
 
+    private static final class CountingCleaner implements Screener {
+        final AtomicInteger searches = new AtomicInteger();
+        private final Screener real = new MetadataCleaner();
+
+        @Override
+        public Screening screen(String name, long length, InputStream content) throws IOException {
+            return real.screen(name, length, content);
+        }
+
+        @Override
+        public Optional<Screening> checkAgainst(List<Screening> all, Screening file, Attachment sent)
+                throws IOException {
+            searches.incrementAndGet();
+            return real.checkAgainst(all, file, sent);
+        }
+
+        @Override
+        public void close() {
+            real.close();
+        }
+    }
+
     private static final class Pages implements LocalSite.Pages {
         final List<String> sent = new CopyOnWriteArrayList<>();
-        private final Composer composer = new Composer(new MetadataCleaner());
+        final CountingCleaner cleaner = new CountingCleaner();
+        private final Composer composer = new Composer(cleaner);
 
         @Override
         public void serve(WebRequest request) throws IOException {
@@ -82,6 +111,25 @@ class ComposerTest {
             post(site, "send?attempt=3&text=agreed&file=1&file=2&agreed=2.1");
             assertThat(outcome(site, 3)).contains(DONE);
             assertThat(pages.sent).containsExactly("agreed");
+        }
+    }
+
+    @Test
+    void filesAreSearchedAgainOnlyWhenOthersGoWithThem() throws Exception {
+        var pages = new Pages();
+        try (var site = new LocalSite(0, pages)) {
+            String notes = "<html>Ask Bloggs, Jo";
+            post(site, "attach?name=a&length=" + notes.length(), notes);
+            for (int attempt = 1; attempt <= 2; attempt++) {
+                post(site, "send?attempt=" + attempt + "&text=refused&file=1");
+                assertThat(outcome(site, attempt)).contains(Text.of("problem_full"));
+            }
+            assertThat(pages.cleaner.searches).hasValue(1);
+
+            String minutes = "<html><meta name=author content='Jo Bloggs'>Minutes";
+            post(site, "attach?name=b&length=" + minutes.length(), minutes);
+            post(site, "send?attempt=3&text=unseen&file=1&file=2");
+            assertThat(outcome(site, 3)).contains("held back", "\"questioned\":[1]");
         }
     }
 
