@@ -11,6 +11,7 @@
 | --- | --- |
 | Any member passes it on | A post proves its sender only to its recipient. So a member could cut another off from newcomers, unseen |
 | The same, with the leaver's signature | The chat has no key that signs: its router has, and the socket offers no signing. It would also shorten the time only to that of the next member's run |
+| The same, with a secret that the founder gives each member, and whose hash is on the list. The leaver reveals it | It needs no signature. But each member would get a different post of one list, and the file and the posts a new version, with rules for members of earlier lists |
 | The leaver answers each newcomer | That shows when they are online, to people whom they have left. The first text has reached them by then |
 
-No design closes the time between the leaving and the first word of it that can reach Dan. The second option is the one left to try.
+No design closes the time between the leaving and the first word of it that can reach Dan. The third option is the one left to try.
