@@ -1,11 +1,13 @@
-# A router with no destination never fetches a newer network file
+# A router with no destination never fetched a newer network file
 
-    Status: open
-    Test: StrandedRouterIT.oneWithNoDestinationFetchesANewEditionAtItsStart (expected to fail)
+    Status: fixed
+    Test: StrandedRouterIT.oneWithNoDestinationFetchesANewEditionAtItsStart
     Found by: a model testing b664abbb
 
-**How it showed.** A router that does not relay, and has no destination open, kept the older edition, and so heard of no new version. The guide says that it has it at its next start. Opening a destination mends that.
+**How it showed.** A router that does not relay, and had no destination open, kept the older edition, and so heard of no new version. The guide says that it has it at its next start.
 
 **Cause.** `NetworkFileFetcher` fetches only through a destination's tunnels, so that nobody can withhold the file from a chosen machine.
 
-**Next.** Open a throwaway destination for it in `core`, as a sleeping router does, which gives way to any of its user's. One that the daemon opened would count against `--max-addresses`, and show in `status`.
+**Cure.** While a fetch is due, the daemon opens a throwaway for it, which gives way to any other destination. It is not done in `core`, since a source's program must build nothing before its call.
+
+**Cost.** An idle router builds one set of tunnels 10 s after its start, and about every three hours. `status` lists that destination for 10 s.

@@ -112,6 +112,11 @@ final class NetworkUpkeep implements AutoCloseable {
 
     private void look(RouterLoop loop) {
         RouterStatus status = loop.router().status();
+        // Each call of a router that sleeps has tunnels anyway.
+        if (status.ready()
+                && loop.router().networkFile().isFetchDue()
+                && !loop.router().sleep().isEnabled()) loop.destinations().openCover();
+        else loop.destinations().closeCover();
         // Between calls the status is that of the last one, and the device must show itself to nobody.
         boolean stranded = !loop.router().sleep().isAsleep()
                 && (status.awaited() == Awaited.PEERS

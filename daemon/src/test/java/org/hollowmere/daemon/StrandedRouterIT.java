@@ -19,7 +19,6 @@ import org.hollowmere.daemon.testnet.Testnet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a router does with network files. The first edition lists relays that run only if a test starts them. */
 class StrandedRouterIT {
@@ -91,18 +90,19 @@ class StrandedRouterIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/idle-router-never-gets-the-network-file.md",
-            withExceptions = AssertionError.class)
     void oneWithNoDestinationFetchesANewEditionAtItsStart() throws Exception {
         Path live = NETWORK.testnet().directory();
         Run.hollowmere("network", "publish", nextEdition(live), "--data", NETWORK.data(0))
                 .succeeded();
         try (Run router = router(live, "--client")) {
             router.awaitLine("Joined the network");
-            Thread.sleep(Duration.ofSeconds(20));
 
-            assertThat(hasSecondEdition(work.resolve("router"))).isTrue();
+            Run.await("the second edition", () -> hasSecondEdition(work.resolve("router")));
+            try (Client client = Client.connect(work.resolve("router"))) {
+                Run.await(
+                        "its tunnels to go",
+                        () -> List.of().equals(client.status().all().get("destinations")));
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package org.hollowmere.node;
 
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.hollowmere.core.garlic.SiteInvitation;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.garlic.SlotSet;
 import org.hollowmere.core.netdb.client.Aliases;
+import org.hollowmere.core.router.CoverDestination;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.router.Router;
 import org.hollowmere.core.router.RouterConfig;
@@ -23,6 +25,7 @@ import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -55,6 +58,7 @@ public final class Destinations implements Opener {
 
     private int maxAddresses = RouterConfig.SHARED_MEMORY;
     private boolean stopping;
+    private @Nullable Destination cover;
 
     Destinations(Host router, LongPredicate hasPassed) {
         this.router = router;
@@ -71,6 +75,7 @@ public final class Destinations implements Opener {
     public Destination open(Seed keys, boolean publish, Destination.Listener owner) throws Refused {
         if (stopping) throw new Refused(Reason.NOT_READY);
         if (isOpen(keys)) throw new Refused(Reason.NO_CAPACITY);
+        closeCover();
         if (publish) reserve(keys);
         try {
             return new Hosted(keys, publish, owner);
@@ -82,6 +87,21 @@ public final class Destinations implements Opener {
     @Override
     public boolean isAtAddressLimit() {
         return maxAddresses != RouterConfig.SHARED_MEMORY && places.size() >= maxAddresses;
+    }
+
+    /** Gives a router that has no destination some tunnels, until {@link #closeCover} or until another is opened. */
+    public void openCover() {
+        if (cover != null || stopping || !online.isEmpty()) return;
+        try {
+            cover = router.open(Seed.generate(new SecureRandom()), false, new CoverDestination());
+        } catch (Refused _) {
+            // Its operator allows it no tunnels.
+        }
+    }
+
+    public void closeCover() {
+        if (cover != null) cover.close();
+        cover = null;
     }
 
     /** The one that has these keys online. */
@@ -110,6 +130,7 @@ public final class Destinations implements Opener {
     /** Closes every destination, so that peers learn of it at once and do not wait for their 60 s deadline. */
     public void closeAll() {
         stopping = true;
+        closeCover();
         List.copyOf(online.values()).forEach(Destination::close);
     }
 

@@ -15,6 +15,7 @@ public final class HeldFile {
     private Consumer<NetworkFile> store = _ -> {};
     private Runnable onChanged = () -> {};
     private long refused;
+    private boolean isFetchDue;
 
     public HeldFile(Crypto crypto) {
         this.crypto = crypto;
@@ -39,6 +40,15 @@ public final class HeldFile {
     /** For the one part of the router that exchanges files. It replaces any earlier listener. */
     public void onChanged(Runnable listener) {
         onChanged = listener;
+    }
+
+    /** Whether an unlisted router should fetch it now, for which that needs a destination. */
+    public boolean isFetchDue() {
+        return isFetchDue;
+    }
+
+    public void setFetchDue(boolean isDue) {
+        isFetchDue = isDue;
     }
 
     /** Takes the file if it is newer, and refuses it with the cause unless it is that or the same. */

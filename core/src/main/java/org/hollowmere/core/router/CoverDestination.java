@@ -6,7 +6,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
 
 /** Owns a destination that only has tunnels. Nobody knows its address, so nothing happens to it. */
-final class CoverDestination implements Destination.Listener {
+public final class CoverDestination implements Destination.Listener {
     @Override
     public void onReady() {}
 

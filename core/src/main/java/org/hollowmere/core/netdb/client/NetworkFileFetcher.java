@@ -62,6 +62,7 @@ public final class NetworkFileFetcher {
             end(false);
             return;
         }
+        held.setFetchDue(true);
         List<TunnelRpcClient> open = destinations.get();
         if (open.isEmpty()) return;
         TunnelRpcClient through = env.sample(open, 1).getFirst();
@@ -77,6 +78,7 @@ public final class NetworkFileFetcher {
 
     private void end(boolean succeeded) {
         download = null;
+        held.setFetchDue(false);
         timer.after(env.jitter(succeeded ? REFRESH_MILLIS : retryMillis));
         retryMillis = succeeded ? FIRST_RETRY_MILLIS : Math.min(2 * retryMillis, REFRESH_MILLIS);
     }
