@@ -36,6 +36,22 @@ class LongMessageTest {
                 .isLessThan(roundTrip + 1_700);
     }
 
+    /** A byte stream's frames used to stop at 256 KiB, until the first was acknowledged. */
+    @Test
+    void asManyBytesInShortMessagesAreAcceptedBeforeTheFirstAnswer() throws Refused {
+        Stream stream = openStream();
+        stream.expectPromptReceipts();
+        long roundTrip = millisFor(stream, 200);
+        byte[] frame = new byte[16 << 10];
+        int accepted = 0;
+
+        for (long until = network.now() + roundTrip - 50; network.now() < until; network.run(10)) {
+            for (; stream.hasRoomFor(frame.length); accepted += frame.length) stream.send(new Message(frame));
+        }
+
+        assertThat(accepted).isBetween(Message.MAX_DATA, Message.MAX_DATA / 4 * 5);
+    }
+
     @Test
     void aChatThroughTheSameTunnelsHardlyWaitsForIt() throws Refused {
         Stream chat = openStream();

@@ -71,6 +71,37 @@ class ReceiveWindowTest {
         assertThat(credits.stream().mapToInt(credit -> credit).sum()).isLessThanOrEqualTo(Quota.MAX_WIDENING / 4);
     }
 
+    @Test
+    void connectionsWhosePeersHaveFinishedLeaveTheirOpeningCreditToTheNext() {
+        for (int i = 0; i < 100; i++) {
+            var window = new ReceiveWindow(quota, reactor);
+            window.open();
+            assertThat(window.grant()).isEqualTo(ReceiveWindow.OPENING);
+            window.onPeerFinished();
+        }
+    }
+
+    @Test
+    void whatIsUnreadWhenThePeerFinishesStaysReserved() throws Malformed {
+        var window = new ReceiveWindow(quota, reactor);
+        window.open();
+        window.add(new byte[ReceiveWindow.FIRST + window.grant()]);
+        int room = quota.roomForIdleCredit();
+
+        window.onPeerFinished();
+
+        assertThat(quota.roomForIdleCredit()).isEqualTo(room);
+    }
+
+    @Test
+    void anUploadHasCreditForAMebibyteInItsSecondRoundTrip() throws Exception {
+        var window = new ReceiveWindow(quota, reactor);
+        pass(window, ReceiveWindow.FIRST / 2);
+
+        assertThat(window.isGrantDue()).isTrue();
+        assertThat(window.grant()).isGreaterThanOrEqualTo(ReceiveWindow.OPENING);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {500, 1_000, 4_000})
     void aShrinkingWindowKeepsABlockedPeerFromGivingUp(int bytesPerSecond) throws Exception {
