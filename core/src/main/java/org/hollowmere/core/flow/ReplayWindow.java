@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
 public final class ReplayWindow {
     private static final int WORD_SHIFT = 6;
 
-    private final int size;
+    private int size;
+
+    /** Nothing is known of lower numbers. */
+    private long floor;
+
     private long newest = -1;
     private long newestWord;
 
@@ -20,6 +24,22 @@ public final class ReplayWindow {
     public ReplayWindow(int size) {
         assert size > 0 && size % Long.SIZE == 0;
         this.size = size;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** A number that is too old to tell stays so. */
+    public void resize(int next) {
+        assert next > 0 && next % Long.SIZE == 0;
+        if (next == size) return;
+        floor = Math.max(floor, newest + 1 - Math.min(size, next));
+        long[] words = ring == null ? null : new long[next / Long.SIZE];
+        for (long word = floor >> WORD_SHIFT; words != null && word < newest >> WORD_SHIFT; word++)
+            words[(int) (word % words.length)] = ring()[place(word)];
+        ring = words;
+        size = next;
     }
 
     /** The highest number received, or -1. */
@@ -57,7 +77,7 @@ public final class ReplayWindow {
     }
 
     private boolean isInWindow(long number) {
-        return number >= 0 && number <= newest && newest - number < size;
+        return number >= floor && number <= newest && newest - number < size;
     }
 
     private long[] ring() {

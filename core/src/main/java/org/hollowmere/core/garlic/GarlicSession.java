@@ -13,8 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys and counters of one stream. Each direction's key is advanced by a hash ratchet, like QUIC's key update. */
 public final class GarlicSession {
-    /** As many as one ACK can report. A transfer at 100 Mbit/s sends them in 0.7 s, and routes may differ by that. */
+    /** As many as one ACK can report. */
     public static final int REPLAY_WINDOW = 7168;
+
+    /**
+     * More than a stream can have in flight. At 100 Mbit/s the usual window lasts 0.7 s. A transfer's routes may differ by more,
+     * and one datagram that is dropped for its age holds up all the others until it has timed out.
+     */
+    private static final int TRANSFER_REPLAY_WINDOW = 32_768;
 
     /** The most bytes of cloves in one datagram. */
     public static final int ROOM = CellFormat.MAX_DATAGRAM - Envelope.HEADER - Crypto.TAG;
@@ -103,6 +109,15 @@ public final class GarlicSession {
 
     public ReplayWindow received() {
         return received;
+    }
+
+    public void setReceivingTransfer(boolean receiving) {
+        received.resize(receiving ? TRANSFER_REPLAY_WINDOW : REPLAY_WINDOW);
+    }
+
+    /** The bytes of memory that it has beyond what every session does. */
+    public int weight() {
+        return (received.size() - REPLAY_WINDOW) / Byte.SIZE;
     }
 
     /**

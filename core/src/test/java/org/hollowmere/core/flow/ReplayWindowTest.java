@@ -2,9 +2,11 @@ package org.hollowmere.core.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.hollowmere.testing.Seeds;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +36,28 @@ class ReplayWindowTest {
                 boolean has = remembered && added.contains(each);
                 if (window.has(each) != has || window.isNew(each) != (remembered && !has))
                     throw new AssertionError("wrong about " + each + " when the newest is " + newest);
+            }
+        }
+    }
+
+    @Test
+    void resizingTakesNoReplayAndForgetsOnlyWhatNoLongerFits() {
+        var random = new SplittableRandom(Seeds.of(2));
+        var window = new ReplayWindow(64);
+        var added = new HashSet<Long>();
+        long oldest = 0;
+        for (int round = 0; round < 5_000; round++) {
+            if (random.nextInt(10) == 0) window.resize(64 * random.nextInt(1, 9));
+            long number = window.newest() + random.nextInt(-300, 100);
+            if (window.isNew(number)) {
+                window.add(number);
+                assertThat(added.add(number)).as("a replay was taken").isTrue();
+            }
+            oldest = Math.max(oldest, window.newest() + 1 - window.size());
+            for (long each = window.newest() - 600; each <= window.newest(); each++) {
+                boolean has = each >= oldest && added.contains(each);
+                if (window.has(each) != has || window.isNew(each) != (each >= oldest && !has))
+                    throw new AssertionError("wrong about " + each + " when the newest is " + window.newest());
             }
         }
     }
