@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.CryptoWorkers;
@@ -39,6 +40,10 @@ final class FakeDestination implements NetworkTime, Resolver {
 
     double uplinkDatagrams = 100_000;
     double gatewayDatagrams = 100_000;
+
+    /** The datagrams that its inbound tunnels do not deliver. */
+    Predicate<byte[]> heldBack = _ -> false;
+
     long gatewayQueueMillis = FakeTunnels.QUEUE_MILLIS;
     /** How long the application takes to acknowledge; negative for never. */
     long ackMillis = 1;
