@@ -13,16 +13,16 @@ final class ReceiveWindow {
 
     static final int WIDEST = 12 << 20;
 
-    /** What a new connection is given while memory is plentiful, and any that is in use, so that a page need not wait for credit. */
+    /** What a new connection is given while memory is plentiful, and any once it is busy, so that a page need not wait for credit. */
     static final int OPENING = 1 << 20;
 
     /** Credit that is held back cannot be in flight. */
     private static final int MOST_HELD_BACK = 256 << 10;
 
     /** The window grows by this many bytes for each one read recently, to stay above the congestion window. */
-    private static final int GROWTH = 12;
+    private static final int GROWTH = 3;
 
-    private static final long RECENT_HALF_LIFE_MILLIS = 1_000;
+    private static final long RECENT_HALF_LIFE_MILLIS = 4_000;
 
     /**
      * A blocked peer gets back the first {@link #FIRST} bytes that are read in each such period, even from a window that
@@ -42,6 +42,7 @@ final class ReceiveWindow {
     /** What is left of the opening credit. */
     private int opening;
 
+    private boolean wasBusy;
     private int readSinceGrant;
     private long readRecently;
     private long halvedAt;
@@ -98,7 +99,7 @@ final class ReceiveWindow {
 
     /** The credit to put in a message that is being sent. */
     int grant() {
-        int wanted = readRecently < FIRST / 2 ? opening : Math.clamp(GROWTH * readRecently, OPENING, WIDEST - FIRST);
+        int wanted = (int) Math.min(WIDEST - FIRST, opening + (isBusy() ? GROWTH * readRecently : 0));
         widening = quota.widen(widening, Math.max(wanted, unread + peerCredit + assuredCredit() - FIRST));
         int credit = (FIRST + widening - unread - peerCredit) / ByteFrame.CREDIT_UNIT * ByteFrame.CREDIT_UNIT;
         peerCredit += credit;
@@ -133,7 +134,12 @@ final class ReceiveWindow {
         halvedAt += halvings * RECENT_HALF_LIFE_MILLIS;
         readRecently = (readRecently >> Math.min(halvings, Long.SIZE - 1)) + bytes;
         readSinceGrant += bytes;
-        if (readRecently < FIRST / 2) opening = Math.max(0, opening - bytes);
+        opening = isBusy() && !wasBusy ? OPENING : Math.max(0, opening - bytes);
+        wasBusy |= isBusy();
+    }
+
+    private boolean isBusy() {
+        return readRecently >= FIRST / 2;
     }
 
     private void setUnread(int bytes) {
