@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.daemon.jvm.OptimisingCompiler;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
 import org.hollowmere.daemon.testnet.TestnetNewsroom;
@@ -37,11 +38,13 @@ public final class NewsroomVisit {
     /** They include those that {@code tip} ships with. */
     static List<String> jvmOptions(Via via, Payload payload) {
         var options = new ArrayList<>(List.of("-D" + VIA + "=" + via.name(), "-D" + BYTES + "=" + payload.length()));
+        options.add("@" + LocalRouter.launcher().resolveSibling("daemon/jvm/command.options"));
         if (via == Via.TIP) options.add("@" + LocalRouter.launcher().resolveSibling("daemon/jvm/source.options"));
         return options;
     }
 
     public static void main(String[] args) throws IOException, Problem {
+        OptimisingCompiler.holdBack();
         UserLocale.confine();
         long began = System.nanoTime();
         LiveNetwork.Visitor visitor = LiveNetwork.Visitor.of(args);
