@@ -13,7 +13,7 @@ final class ReceiveWindow {
 
     static final int WIDEST = 12 << 20;
 
-    /** What a new connection is given while memory is plentiful, so that a page need not wait for credit. */
+    /** What a new connection is given while memory is plentiful, and any once it is busy, so that a page need not wait for credit. */
     static final int OPENING = 1 << 20;
 
     /** Credit that is held back cannot be in flight. */
@@ -42,6 +42,7 @@ final class ReceiveWindow {
     /** What is left of the opening credit. */
     private int opening;
 
+    private boolean wasBusy;
     private int readSinceGrant;
     private long readRecently;
     private long halvedAt;
@@ -98,8 +99,7 @@ final class ReceiveWindow {
 
     /** The credit to put in a message that is being sent. */
     int grant() {
-        int wanted = readRecently < FIRST / 2 ? 0 : (int) Math.min(WIDEST - FIRST, GROWTH * readRecently);
-        wanted = Math.max(wanted, opening);
+        int wanted = (int) Math.min(WIDEST - FIRST, opening + (isBusy() ? GROWTH * readRecently : 0));
         widening = quota.widen(widening, Math.max(wanted, unread + peerCredit + assuredCredit() - FIRST));
         int credit = (FIRST + widening - unread - peerCredit) / ByteFrame.CREDIT_UNIT * ByteFrame.CREDIT_UNIT;
         peerCredit += credit;
@@ -110,6 +110,12 @@ final class ReceiveWindow {
         }
         grantedInPeriod = Math.min(FIRST, grantedInPeriod + credit);
         return credit;
+    }
+
+    /** No more will come, so other connections may have the memory of the credit that is left. */
+    void onPeerFinished() {
+        peerCredit = 0;
+        widening = quota.widen(widening, Math.max(0, unread - FIRST));
     }
 
     void discard() {
@@ -128,7 +134,12 @@ final class ReceiveWindow {
         halvedAt += halvings * RECENT_HALF_LIFE_MILLIS;
         readRecently = (readRecently >> Math.min(halvings, Long.SIZE - 1)) + bytes;
         readSinceGrant += bytes;
-        if (readRecently < FIRST / 2) opening = Math.max(0, opening - bytes);
+        opening = isBusy() && !wasBusy ? OPENING : Math.max(0, opening - bytes);
+        wasBusy |= isBusy();
+    }
+
+    private boolean isBusy() {
+        return readRecently >= FIRST / 2;
     }
 
     private void setUnread(int bytes) {
