@@ -13,7 +13,7 @@ final class ReceiveWindow {
 
     static final int WIDEST = 12 << 20;
 
-    /** What a new connection is given while memory is plentiful, and any once it is busy, so that a page need not wait for credit. */
+    /** What a new connection is given while memory is plentiful, so that a page need not wait for credit. */
     static final int OPENING = 1 << 20;
 
     /** Credit that is held back cannot be in flight. */
@@ -134,7 +134,7 @@ final class ReceiveWindow {
         halvedAt += halvings * RECENT_HALF_LIFE_MILLIS;
         readRecently = (readRecently >> Math.min(halvings, Long.SIZE - 1)) + bytes;
         readSinceGrant += bytes;
-        opening = isBusy() && !wasBusy ? OPENING : Math.max(0, opening - bytes);
+        opening = Math.max(opening - bytes, isBusy() && !wasBusy ? quota.openingOnceBusy() : 0);
         wasBusy |= isBusy();
     }
 

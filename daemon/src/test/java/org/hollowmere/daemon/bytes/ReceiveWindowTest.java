@@ -102,6 +102,19 @@ class ReceiveWindowTest {
         assertThat(window.grant()).isGreaterThanOrEqualTo(ReceiveWindow.OPENING);
     }
 
+    @Test
+    void aHiddenSitesFirstGrantDoesNotShowAFewOtherUploads() throws Exception {
+        Quota part = Quota.fixed(Integer.MAX_VALUE, StreamPartitions.WINDOW_BYTES);
+        var credits = new ArrayList<Integer>();
+        for (int i = 0; i < 5; i++) {
+            var window = new ReceiveWindow(part, reactor);
+            pass(window, ReceiveWindow.FIRST / 2);
+            credits.add(window.grant());
+        }
+
+        assertThat(credits).containsOnly(credits.getFirst());
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {500, 1_000, 4_000})
     void aShrinkingWindowKeepsABlockedPeerFromGivingUp(int bytesPerSecond) throws Exception {
