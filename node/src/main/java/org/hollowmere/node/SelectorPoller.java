@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Poller} on the JDK's selector, which it bypasses where it can. */
 final class SelectorPoller implements Poller {
     private static final int NONE = -1;
+    private static final Path PROC = Path.of("/proc");
 
     private final CoreWaitMeter coreWait = new CoreWaitMeter(CoreWaitMeter.OWN_THREAD);
-    private final IdleCoresMeter idleCores = new IdleCoresMeter(Path.of("/proc"));
+    private final RunQueueMeter runQueue = new RunQueueMeter(PROC);
+    private final IdleCoresMeter idleCores = new IdleCoresMeter(PROC);
     private final Selector selector;
     private final WatchedKeys keys;
     private final Consumer<SelectionKey> serve = this::serve;
@@ -75,7 +77,8 @@ final class SelectorPoller implements Poller {
     @Override
     public void close() throws IOException {
         try (selector;
-                coreWait) {
+                coreWait;
+                runQueue) {
             selector.keys().forEach(SelectorPoller::closeChannel);
         }
     }
@@ -100,7 +103,7 @@ final class SelectorPoller implements Poller {
 
     @Override
     public CoreUse takeCoreUse() {
-        long waitPercent = coreWait.takePercent();
+        long waitPercent = Math.max(coreWait.takePercent(), runQueue.percent());
         return new CoreUse(waitPercent, idleCores.takePercent(waitPercent));
     }
 

@@ -48,9 +48,10 @@ class FullCoresTest {
         assertThat(cores.areOverfull()).isTrue();
     }
 
+    /** Virtual machines were held at a fifth idle, by rests that took longer than the distance did. */
     @Test
     void longWaitsCauseNoRestWhileTheCoresHaveRoom() {
-        report(60, new CoreUse(800, 30), 100);
+        report(60, new CoreUse(1_500, 10), 100);
         assertThat(cores.neededMillis()).isZero();
         assertThat(cores.areOverfull()).isFalse();
     }
@@ -58,15 +59,28 @@ class FullCoresTest {
     @Test
     void theRestFadesSlowlyOnBusyCoresAndQuicklyOnceTheyHaveRoom() {
         report(60, 800, 100);
-        report(1, new CoreUse(100, 20), 100);
+        report(1, new CoreUse(100, 5), 100);
         assertThat(cores.restMillis()).isEqualTo(90);
         report(4, new CoreUse(100, 30), 100);
-        assertThat(cores.restMillis()).isEqualTo(5);
+        assertThat(cores.restMillis()).isEqualTo(2);
+    }
+
+    @Test
+    void theRestSettlesWhereItLeavesALittleIdleTime() {
+        for (int second = 0; second < 60; second++) report(1, new CoreUse(1_500, cores.restMillis() / 2), 100);
+        assertThat(cores.restMillis() / 2).isEqualTo(8);
+    }
+
+    /** Routers that relay nothing are half of all, and their wake-ups starved the busiest. */
+    @Test
+    void aRouterWithLittleTrafficRestsToo() {
+        report(60, 800, 20);
+        assertThat(cores.restMillis()).isEqualTo(100);
     }
 
     @Test
     void aQuietRouterDoesNotRestButAllowsForThoseThatDo() {
-        report(60, 800, 20);
+        report(60, 800, 5);
         assertThat(cores.restMillis()).isZero();
         assertThat(cores.neededMillis()).isEqualTo(100);
     }
