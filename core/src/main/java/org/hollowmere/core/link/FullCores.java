@@ -11,7 +11,8 @@ import org.hollowmere.core.time.Timers;
  * to wait. Routers that rest leave them the time.
  *
  * <p>A rest delays every packet by half of its length, which is far more than a wait for a core does. So it is no longer than
- * it takes to keep a little of the cores' time idle.
+ * it takes to keep a little of the cores' time idle. For a given saving, the packets' delays add up to the least if each router's
+ * rest goes by the inverse square root of its packets, as a lot's size does in Harris's economic order quantity.
  */
 final class FullCores {
     /** On cores that are 90% busy, a thread waits about so long for one, as a percentage of the time for which it runs. */
@@ -36,6 +37,11 @@ final class FullCores {
     /** Doing less frees the cores long before a storm is over. But a few bad seconds are soon forgotten. */
     private static final long OVERFULL_FOR_MILLIS = 10_000;
 
+    /** The rest that is needed is that of an ordinary relay, which receives so many packets in a second. */
+    private static final double ORDINARY_PACKETS = 160;
+    /** Twice the longest is still less than the silence after which a neighbour on other cores suspects a link. */
+    private static final double MAX_TIMES_ORDINARY = 2;
+
     /** A router that receives fewer packets than this in a second has little to save. */
     private static final long QUIET_BELOW_PACKETS = 10;
     /** Nor has one whose turns would read more than this, and its socket must not overflow. */
@@ -54,8 +60,13 @@ final class FullCores {
     void onReport(CoreUse use, long packets) {
         long step = Math.min(stepForWait(use.waitPercent()), stepForIdleTime(use.idlePercent()));
         neededMicros = Math.clamp(neededMicros + step, 0, 1000 * MAX_REST_MILLIS);
-        restMillis = packets < QUIET_BELOW_PACKETS ? 0 : Math.min(neededMillis(), 1000 * ENOUGH_FOR_A_TURN / packets);
+        restMillis = packets < QUIET_BELOW_PACKETS ? 0 : restFor(packets);
         if (neededMillis() >= OVERFULL_FROM_MILLIS) overfullUntil = timers.now() + OVERFULL_FOR_MILLIS;
+    }
+
+    private long restFor(long packets) {
+        double times = Math.min(MAX_TIMES_ORDINARY, Math.sqrt(ORDINARY_PACKETS / packets));
+        return Math.min((long) (times * neededMicros / 1000), 1000 * ENOUGH_FOR_A_TURN / packets);
     }
 
     private long stepForWait(long waitPercent) {
@@ -72,7 +83,7 @@ final class FullCores {
         return restMillis;
     }
 
-    /** The longest rest of any router on this machine. */
+    /** The rest of an ordinary relay on this machine. */
     long neededMillis() {
         return neededMicros / 1000;
     }
