@@ -18,7 +18,7 @@ final class SelectorPoller implements Poller {
     private static final Path PROC = Path.of("/proc");
 
     private final CoreWaitMeter coreWait = new CoreWaitMeter(CoreWaitMeter.OWN_THREAD);
-    private final RunQueueMeter runQueue = new RunQueueMeter(PROC);
+    private final RunQueueMeter runQueue = new RunQueueMeter(PROC, Runtime.getRuntime()::availableProcessors);
     private final IdleCoresMeter idleCores = new IdleCoresMeter(PROC);
     private final Selector selector;
     private final WatchedKeys keys;
@@ -103,7 +103,7 @@ final class SelectorPoller implements Poller {
 
     @Override
     public CoreUse takeCoreUse() {
-        long waitPercent = Math.max(coreWait.takePercent(), runQueue.percent());
+        long waitPercent = runQueue.correct(coreWait.takePercent());
         return new CoreUse(waitPercent, idleCores.takePercent(waitPercent));
     }
 

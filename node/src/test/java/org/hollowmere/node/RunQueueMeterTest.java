@@ -13,21 +13,34 @@ class RunQueueMeterTest {
     Path proc;
 
     @Test
-    void itCountsTheThreadsBeyondOneForEachCore() throws IOException {
-        Files.writeString(proc.resolve("stat"), "cpu  4 0 0\ncpu0 2 0 0\ncpu1 2 0 0\nintr 7 0 0\n");
-        try (var meter = new RunQueueMeter(proc)) {
-            Files.writeString(proc.resolve("loadavg"), "0.52 0.58 0.59 11/914 28311\n");
-            assertThat(meter.percent()).isEqualTo(450);
-
-            Files.writeString(proc.resolve("loadavg"), "188.41 153.45 126.79 1/914 28311\n");
-            assertThat(meter.percent()).isZero();
-        }
+    void aFavouredThreadSeesTheOthersWait() throws IOException {
+        assertThat(corrected(20, 22, 4)).isEqualTo(450);
     }
 
     @Test
-    void aSystemThatDoesNotSayHasNoQueue() throws IOException {
-        try (var meter = new RunQueueMeter(proc)) {
-            assertThat(meter.percent()).isZero();
+    void aLongWaitBehindOneCompilerOnEachCoreCountsForLittle() throws IOException {
+        assertThat(corrected(1_500, 5, 4)).isEqualTo(25);
+    }
+
+    @Test
+    void aConfinedThreadGoesByItsOwnWaitAsFarAsTheQueueCanExplainIt() throws IOException {
+        assertThat(corrected(400, 8, 1)).isEqualTo(400);
+        assertThat(corrected(1_500, 8, 1)).isEqualTo(700);
+    }
+
+    @Test
+    void whereTheSystemDoesNotSayItsOwnWaitStands() throws IOException {
+        try (var meter = new RunQueueMeter(proc, () -> 1)) {
+            assertThat(meter.correct(400)).isEqualTo(400);
+        }
+    }
+
+    /** On a machine of four cores. */
+    private long corrected(long ownWaitPercent, int runnable, int ownCores) throws IOException {
+        Files.writeString(proc.resolve("stat"), "cpu  8 0\ncpu0 2 0\ncpu1 2 0\ncpu2 2 0\ncpu3 2 0\nintr 7 0\n");
+        Files.writeString(proc.resolve("loadavg"), "188.41 0.58 0.59 " + runnable + "/914 28311\n");
+        try (var meter = new RunQueueMeter(proc, () -> ownCores)) {
+            return meter.correct(ownWaitPercent);
         }
     }
 }
