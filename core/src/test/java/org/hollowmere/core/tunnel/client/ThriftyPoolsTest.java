@@ -35,6 +35,26 @@ class ThriftyPoolsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/twice-the-tunnels.md", withExceptions = AssertionError.class)
+    void aRouterWhoseFourAddressesWriteKeepsAtMostSixteenTunnels() throws Exception {
+        var network = new VirtualNetwork(8, 72);
+        App peer = network.relays.get(1).host();
+        List<App> writers =
+                Stream.generate(network.relays.getFirst()::host).limit(4).toList();
+
+        for (int minute = 0; minute < 3; minute++) {
+            for (App writer : writers) writer.tell(peer, new byte[] {1});
+            network.run(60_000);
+        }
+
+        assertThat(writers.stream()
+                        .flatMap(app -> app.tunnelCounts().stream())
+                        .mapToInt(Integer::intValue)
+                        .sum())
+                .isLessThanOrEqualTo(16);
+    }
+
+    @Test
     void aRouterWithManyAddressesKeepsSecondTunnelsOnlyWhereTheyAreUsed() throws Exception {
         var network = new VirtualNetwork(8, 72);
         Machine many = network.relays.get(0);
