@@ -40,7 +40,7 @@ final class FullCores {
     /** The rest that is needed is that of an ordinary relay, which receives so many packets in a second. */
     private static final double ORDINARY_PACKETS = 160;
     /** Twice the longest is still less than the silence after which a neighbour on other cores suspects a link. */
-    private static final double MAX_TIMES_ORDINARY = 2;
+    private static final long MAX_TIMES_ORDINARY = 2;
 
     /** A router that receives fewer packets than this in a second has little to save. */
     private static final long QUIET_BELOW_PACKETS = 10;
@@ -61,11 +61,11 @@ final class FullCores {
         long step = Math.min(stepForWait(use.waitPercent()), stepForIdleTime(use.idlePercent()));
         neededMicros = Math.clamp(neededMicros + step, 0, 1000 * MAX_REST_MILLIS);
         restMillis = packets < QUIET_BELOW_PACKETS ? 0 : restFor(packets);
-        if (neededMillis() >= OVERFULL_FROM_MILLIS) overfullUntil = timers.now() + OVERFULL_FOR_MILLIS;
+        if (neededMicros >= 1000 * OVERFULL_FROM_MILLIS) overfullUntil = timers.now() + OVERFULL_FOR_MILLIS;
     }
 
     private long restFor(long packets) {
-        double times = Math.min(MAX_TIMES_ORDINARY, Math.sqrt(ORDINARY_PACKETS / packets));
+        double times = Math.min((double) MAX_TIMES_ORDINARY, Math.sqrt(ORDINARY_PACKETS / packets));
         return Math.min((long) (times * neededMicros / 1000), 1000 * ENOUGH_FOR_A_TURN / packets);
     }
 
@@ -83,9 +83,9 @@ final class FullCores {
         return restMillis;
     }
 
-    /** The rest of an ordinary relay on this machine. */
-    long neededMillis() {
-        return neededMicros / 1000;
+    /** The longest rest of any router on this machine. */
+    long longestMillis() {
+        return MAX_TIMES_ORDINARY * neededMicros / 1000;
     }
 
     /** Whether resting has lately not been enough. */

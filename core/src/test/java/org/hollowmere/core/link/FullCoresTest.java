@@ -55,7 +55,7 @@ class FullCoresTest {
     @Test
     void longWaitsCauseNoRestWhileTheCoresHaveRoom() {
         report(60, new CoreUse(1_500, 10), ORDINARY);
-        assertThat(cores.neededMillis()).isZero();
+        assertThat(cores.longestMillis()).isZero();
         assertThat(cores.areOverfull()).isFalse();
     }
 
@@ -93,7 +93,7 @@ class FullCoresTest {
     void aQuietRouterDoesNotRestButAllowsForThoseThatDo() {
         report(60, 800, 5);
         assertThat(cores.restMillis()).isZero();
-        assertThat(cores.neededMillis()).isEqualTo(100);
+        assertThat(cores.longestMillis()).isEqualTo(200);
     }
 
     @Test
