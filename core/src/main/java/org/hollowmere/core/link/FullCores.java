@@ -49,6 +49,7 @@ final class FullCores {
     void onReport(CoreUse use, long packets) {
         if (use.idlePercent() >= ROOM_FROM_IDLE_PERCENT) neededMicros /= 2;
         else follow(use.waitPercent());
+        if (org.hollowmere.core.time.X.REST == 0) neededMicros = 0;
         restMillis = packets < QUIET_BELOW_PACKETS ? 0 : Math.min(neededMillis(), 1000 * ENOUGH_FOR_A_TURN / packets);
         if (neededMillis() >= OVERFULL_FROM_MILLIS) overfullUntil = timers.now() + OVERFULL_FOR_MILLIS;
     }

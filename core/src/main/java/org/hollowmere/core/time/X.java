@@ -1,0 +1,15 @@
+package org.hollowmere.core.time;
+
+/** The switches of an experiment. */
+public final class X {
+    private X() {}
+
+    public static int of(String name, int usual) {
+        return Integer.getInteger("hollowmere.x." + name, usual);
+    }
+
+    public static final boolean OVERDUE = of("overdue", 0) == 1;
+    public static final boolean FAVOURED = of("favoured", 0) == 1;
+    public static final boolean FIFTEEN = of("fifteen", 0) == 1;
+    public static final int REST = of("rest", 100);
+}
