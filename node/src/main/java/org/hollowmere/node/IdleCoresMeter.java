@@ -74,7 +74,7 @@ final class IdleCoresMeter {
             for (int column = 0; column < COLUMNS; column++) {
                 long ticks = nextNumber();
                 allTicks += ticks;
-                if (column == IDLE_COLUMN || column == IOWAIT_COLUMN) idleTicks += ticks;
+                if (column == IDLE_COLUMN || column == IOWAIT_COLUMN || (column == 1 && Boolean.getBoolean("hollowmere.x.nice"))) idleTicks += ticks;
             }
         }
     }

@@ -12,29 +12,29 @@ import org.hollowmere.core.time.Timers;
  */
 final class FullCores {
     /** On cores that are 90% busy, a thread waits about so long for one, as a percentage of the time for which it runs. */
-    private static final long FULL_FROM_PERCENT = 250;
+    private static final long FULL_FROM_PERCENT = org.hollowmere.core.time.X.of("from", 250);
     /**
      * On cores that are this idle, a long wait comes of bursts or of a hypervisor, and resting only adds to it. They also have
      * room for the work that halving the rest adds.
      */
-    private static final long ROOM_FROM_IDLE_PERCENT = 25;
+    private static final long ROOM_FROM_IDLE_PERCENT = org.hollowmere.core.time.X.of("room", 25);
     /** One bad second must not count for much. */
     private static final long MAX_PERCENT = 1_500;
     /** The rest approaches so much for each further percent. */
-    private static final long MICROS_PER_PERCENT = 300;
+    private static final long MICROS_PER_PERCENT = org.hollowmere.core.time.X.of("gain", 300);
     /** It takes so many reports to get most of the way. With fewer, all of a machine's routers overshoot together. */
     private static final long SMOOTHING = 10;
 
-    private static final long MAX_REST_MILLIS = 100;
+    private static final long MAX_REST_MILLIS = org.hollowmere.core.time.X.REST;
     /** A longer rest saves little more, so the router must then do less as well. */
-    private static final long OVERFULL_FROM_MILLIS = 60;
+    private static final long OVERFULL_FROM_MILLIS = org.hollowmere.core.time.X.of("overfull", 60);
     /** Doing less frees the cores long before a storm is over. But a few bad seconds are soon forgotten. */
     private static final long OVERFULL_FOR_MILLIS = 10_000;
 
     /** A router that receives fewer packets than this in a second has little to save. */
-    private static final long QUIET_BELOW_PACKETS = 40;
+    private static final long QUIET_BELOW_PACKETS = org.hollowmere.core.time.X.of("quiet", 40);
     /** Nor has one whose turns would read more than this, and its socket must not overflow. */
-    private static final long ENOUGH_FOR_A_TURN = 32;
+    private static final long ENOUGH_FOR_A_TURN = org.hollowmere.core.time.X.BATCH;
 
     private final Timers timers;
     private long neededMicros;
@@ -51,6 +51,7 @@ final class FullCores {
         else follow(use.waitPercent());
         if (org.hollowmere.core.time.X.REST == 0) neededMicros = 0;
         restMillis = packets < QUIET_BELOW_PACKETS ? 0 : Math.min(neededMillis(), 1000 * ENOUGH_FOR_A_TURN / packets);
+        if (org.hollowmere.core.time.X.ROOT > 0 && packets > org.hollowmere.core.time.X.ROOT) restMillis = Math.min(restMillis, (long) (neededMillis() * Math.sqrt(org.hollowmere.core.time.X.ROOT / (double) packets)));
         if (neededMillis() >= OVERFULL_FROM_MILLIS) overfullUntil = timers.now() + OVERFULL_FOR_MILLIS;
     }
 

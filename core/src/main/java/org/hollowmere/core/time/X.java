@@ -11,5 +11,10 @@ public final class X {
     public static final boolean OVERDUE = of("overdue", 0) == 1;
     public static final boolean FAVOURED = of("favoured", 0) == 1;
     public static final boolean FIFTEEN = of("fifteen", 0) == 1;
+    public static final boolean CREDIT = of("credit", 0) == 1;
+    public static final boolean NO_WINDOW = of("nowindow", 0) == 1;
+    public static final boolean NO_GRANTS = of("nogrants", 0) == 1;
+    public static final int ROOT = of("root", 0);
+    public static final int BATCH = of("batch", 32);
     public static final int REST = of("rest", 100);
 }
