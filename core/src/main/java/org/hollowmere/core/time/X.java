@@ -16,5 +16,8 @@ public final class X {
     public static final boolean NO_GRANTS = of("nogrants", 0) == 1;
     public static final int ROOT = of("root", 0);
     public static final int BATCH = of("batch", 32);
+    public static final int IDLE = of("idle", 0);
+    public static final int STEP = of("step", 1000);
+    public static final boolean QUEUE = of("queue", 0) == 1;
     public static final int REST = of("rest", 100);
 }
