@@ -47,12 +47,13 @@ final class FullCores {
 
     /** Takes a second's use of the cores, and the number of packets that came in it. */
     void onReport(CoreUse use, long packets) {
+        org.hollowmere.core.time.X.reload();
         long before = neededMicros;
         if (use.idlePercent() >= ROOM_FROM_IDLE_PERCENT) neededMicros /= 2;
         else follow(use.waitPercent());
         if (org.hollowmere.core.time.X.IDLE > 0) neededMicros = Math.clamp(before + org.hollowmere.core.time.X.STEP * (org.hollowmere.core.time.X.IDLE - use.idlePercent()), 0, neededMicros);
         if (org.hollowmere.core.time.X.REST == 0) neededMicros = 0;
-        restMillis = packets < QUIET_BELOW_PACKETS ? 0 : Math.min(neededMillis(), 1000 * ENOUGH_FOR_A_TURN / packets);
+        restMillis = packets < QUIET_BELOW_PACKETS ? 0 : Math.min(neededMillis(), 1000L * org.hollowmere.core.time.X.BATCH / packets);
         if (org.hollowmere.core.time.X.ROOT > 0 && packets > org.hollowmere.core.time.X.ROOT) restMillis = Math.min(restMillis, (long) (neededMillis() * Math.sqrt(org.hollowmere.core.time.X.ROOT / (double) packets)));
         if (neededMillis() >= OVERFULL_FROM_MILLIS) overfullUntil = timers.now() + OVERFULL_FOR_MILLIS;
     }
