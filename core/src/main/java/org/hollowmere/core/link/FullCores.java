@@ -53,7 +53,7 @@ final class FullCores {
         else follow(use.waitPercent());
         if (org.hollowmere.core.time.X.IDLE > 0) neededMicros = Math.clamp(before + org.hollowmere.core.time.X.STEP * (org.hollowmere.core.time.X.IDLE - use.idlePercent()), 0, neededMicros);
         if (org.hollowmere.core.time.X.REST == 0) neededMicros = 0;
-        restMillis = packets < QUIET_BELOW_PACKETS ? 0 : Math.min(neededMillis(), 1000L * org.hollowmere.core.time.X.BATCH / packets);
+        restMillis = packets < org.hollowmere.core.time.X.QUIET ? 0 : Math.min(neededMillis(), 1000L * org.hollowmere.core.time.X.BATCH / packets);
         if (org.hollowmere.core.time.X.ROOT > 0 && packets > org.hollowmere.core.time.X.ROOT) restMillis = Math.min(restMillis, (long) (neededMillis() * Math.sqrt(org.hollowmere.core.time.X.ROOT / (double) packets)));
         if (neededMillis() >= OVERFULL_FROM_MILLIS) overfullUntil = timers.now() + OVERFULL_FOR_MILLIS;
     }
