@@ -49,18 +49,18 @@ final class FullCores {
     void onReport(CoreUse use, long packets) {
         org.hollowmere.core.time.X.reload();
         long before = neededMicros;
-        if (use.idlePercent() >= ROOM_FROM_IDLE_PERCENT) neededMicros /= 2;
+        if (org.hollowmere.core.time.X.IDLE == 0 && use.idlePercent() >= ROOM_FROM_IDLE_PERCENT) neededMicros /= 2;
         else follow(use.waitPercent());
-        if (org.hollowmere.core.time.X.IDLE > 0) neededMicros = Math.clamp(before + org.hollowmere.core.time.X.STEP * (org.hollowmere.core.time.X.IDLE - use.idlePercent()), 0, neededMicros);
+        if (org.hollowmere.core.time.X.IDLE > 0 && use.idlePercent() >= 2) neededMicros = Math.clamp(before + org.hollowmere.core.time.X.STEP * (org.hollowmere.core.time.X.IDLE - use.idlePercent()), 0, neededMicros);
         if (org.hollowmere.core.time.X.REST == 0) neededMicros = 0;
         restMillis = packets < org.hollowmere.core.time.X.QUIET ? 0 : Math.min(neededMillis(), 1000L * org.hollowmere.core.time.X.BATCH / packets);
         if (org.hollowmere.core.time.X.ROOT > 0 && packets > org.hollowmere.core.time.X.ROOT) restMillis = Math.min(restMillis, (long) (neededMillis() * Math.sqrt(org.hollowmere.core.time.X.ROOT / (double) packets)));
-        if (neededMillis() >= OVERFULL_FROM_MILLIS) overfullUntil = timers.now() + OVERFULL_FOR_MILLIS;
+        if (neededMillis() >= org.hollowmere.core.time.X.SCALE * OVERFULL_FROM_MILLIS) overfullUntil = timers.now() + OVERFULL_FOR_MILLIS;
     }
 
     private void follow(long waitPercent) {
-        long aim = MICROS_PER_PERCENT * (Math.clamp(waitPercent, FULL_FROM_PERCENT, MAX_PERCENT) - FULL_FROM_PERCENT);
-        neededMicros = Math.min(neededMicros + (aim - neededMicros) / SMOOTHING, 1000 * MAX_REST_MILLIS);
+        long aim = org.hollowmere.core.time.X.SCALE * MICROS_PER_PERCENT * (Math.clamp(waitPercent, FULL_FROM_PERCENT, MAX_PERCENT) - FULL_FROM_PERCENT);
+        neededMicros = Math.min(neededMicros + (aim - neededMicros) / SMOOTHING, 1000 * org.hollowmere.core.time.X.SCALE * MAX_REST_MILLIS);
     }
 
     long restMillis() {

@@ -10,8 +10,9 @@ public final class X {
         if (file == null) return;
         try (var in = new java.io.FileInputStream(file)) {
             byte[] values = in.readAllBytes();
-            if (values.length < 6) return;
+            if (values.length < 7) return;
             IDLE = values[0];
+            SCALE = values[6];
             QUIET = values[5];
             BATCH = values[1];
             ROOT = values[2];
@@ -35,6 +36,7 @@ public final class X {
     public static int ROOT = of("root", 0);
     public static int BATCH = of("batch", 32);
     public static int QUIET = of("quiet", 40);
+    public static int SCALE = 1;
     public static int IDLE = of("idle", 0);
     public static final int STEP = of("step", 1000);
     public static final boolean QUEUE = of("queue", 0) == 1;
