@@ -41,8 +41,8 @@ public final class AotTraining {
     private AotTraining() {}
 
     public static void main(String[] arguments) {
-        OptimisingCompiler.holdBack();
         UserLocale.confine();
+        OptimisingCompiler.holdBack();
         try {
             train(Testnet.plan(Path.of(arguments[0]), Testnet.MIN_ROUTERS));
         } catch (IOException | Problem e) {

@@ -76,8 +76,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        OptimisingCompiler.holdBack();
         UserLocale.confine();
+        OptimisingCompiler.holdBack();
         // They name a newsroom, files and a message, and the command runs for minutes.
         if (arguments.length > 2
                 && Set.of("tip send", "tip replies", "desk reply").contains(arguments[0] + " " + arguments[1]))

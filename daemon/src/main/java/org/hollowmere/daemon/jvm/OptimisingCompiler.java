@@ -33,7 +33,7 @@ public final class OptimisingCompiler {
 
     private OptimisingCompiler() {}
 
-    /** For the first line of a main method. It does nothing without {@code daemon/jvm/daemon.options}. */
+    /** For the start of a main method. It does nothing without {@code daemon/jvm/daemon.options}. */
     public static void holdBack() {
         if (!Boolean.getBoolean("hollowmere.compiler.onDemand")) return;
         try {
@@ -47,11 +47,15 @@ public final class OptimisingCompiler {
         }
     }
 
-    /** To be called on the router's thread. */
+    /**
+     * To be called on the router's thread. A crowd waits neither for a full thread nor for its turn: it may be growing, and the
+     * first seconds of compiling are slow.
+     */
     public static void releaseUnderLoad(RouterLoop loop) {
         if (Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES) return;
         var load = new LoadDetector();
         loop.watchCoreUse(use -> {
+            if (loop.servesACrowd()) release();
             if (!held || !load.isBusyAfter(use)) return;
             MachineLock.tryTake(SHARED_FILE).ifPresent(turn -> {
                 loop.after(TURN_MILLIS, turn::close);

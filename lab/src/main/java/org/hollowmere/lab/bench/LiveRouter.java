@@ -20,8 +20,8 @@ public final class LiveRouter {
 
     /** Takes the arguments of {@link RouterProcess}. */
     public static void main(String[] args) throws IOException, Problem {
-        OptimisingCompiler.holdBack();
         UserLocale.confine();
+        OptimisingCompiler.holdBack();
         Linux.dieWithParent();
         SharedScenarioState sharedState = SharedScenarioState.open(Path.of(args[0]));
         int router = Integer.parseInt(args[1]);

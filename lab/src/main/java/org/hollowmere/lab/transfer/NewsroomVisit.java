@@ -44,8 +44,8 @@ public final class NewsroomVisit {
     }
 
     public static void main(String[] args) throws IOException, Problem {
-        OptimisingCompiler.holdBack();
         UserLocale.confine();
+        OptimisingCompiler.holdBack();
         long began = System.nanoTime();
         LiveNetwork.Visitor visitor = LiveNetwork.Visitor.of(args);
         var newsroom = new TestnetNewsroom(new Testnet(visitor.network(), List.of()));
