@@ -47,7 +47,7 @@ final class AckTracker {
     /** The packets since the link was last idle, counted to one beyond {@link #SHORT_BURST}. */
     private int inBurst;
 
-    private int copiesLeft;
+    private int copiesLeft; String last="", keep=null; int unrep(){return unreported;} int burst(){return inBurst;}
     private boolean pinged;
     private boolean outOfOrder;
 
@@ -67,7 +67,7 @@ final class AckTracker {
     }
 
     boolean isUrgent() {
-        return pinged || outOfOrder || unreported >= PACKETS_PER_ACK;
+        return pinged || (outOfOrder && (org.hollowmere.core.time.K.sw("gap",0)==0 || inBurst > SHORT_BURST)) || unreported >= PACKETS_PER_ACK;
     }
 
     /** Whether the next ack may be marked {@link Deferrable}, because its receiver need not act on it at once. */
@@ -76,6 +76,7 @@ final class AckTracker {
         return unreported <= MAX_DEFERRABLE_PACKETS || inBurst <= SHORT_BURST;
     }
 
+    String why() { return pinged?"pinged":frames.hasGap()?"gap":"long"; }
     /** Whether it has yet to acknowledge a packet that closely followed another. Their sender may be waiting for credit. */
     boolean isInBurst() {
         return unreported > 0 && inBurst > 1;

@@ -27,7 +27,7 @@ final class DelayedAcks {
         if (last == null) first = link;
         else last.nextDelayedAck = link;
         last = link;
-        timer.noLaterThan(timers.now() + AckTracker.MAX_ACK_DELAY_MILLIS);
+        timer.noLaterThan(timers.now() + org.hollowmere.core.time.K.sw("delay",20));
     }
 
     /** Sends the acks that have waited long enough, and forgets those that were piggybacked meanwhile. */
@@ -38,8 +38,8 @@ final class DelayedAcks {
     private void releaseOldest() {
         for (LinkEnd link = first; link != null; link = first) {
             long since = link.ackDelayedAt();
-            if (since != Timers.NEVER && timers.now() - since < MIN_DELAY_MILLIS) {
-                timer.at(since + AckTracker.MAX_ACK_DELAY_MILLIS);
+            if (since != Timers.NEVER && timers.now() - since < org.hollowmere.core.time.K.sw("min",8)) {
+                timer.at(since + org.hollowmere.core.time.K.sw("delay",20));
                 return;
             }
             first = link.nextDelayedAck;

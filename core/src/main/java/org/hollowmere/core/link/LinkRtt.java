@@ -77,7 +77,7 @@ final class LinkRtt {
     /** A packet that a later one had overtaken was acknowledged after all, this long after it was sent. */
     void onReordered(long millis) {
         hasReordered = true;
-        float late = millis - estimate.mean() - AckTracker.MAX_ACK_DELAY_MILLIS;
+        float late = millis - estimate.mean() - org.hollowmere.core.time.K.sw("delay",20);
         reorderWindow = Math.max(reorderWindow, Math.min(1.25f * late, estimate.mean()));
     }
 
@@ -89,8 +89,8 @@ final class LinkRtt {
     /** How long to wait for an ack when nothing says that the packet is lost. */
     int probeTimeout() {
         return isKnown()
-                ? (int) (estimate.mean() + margin() + AckTracker.MAX_ACK_DELAY_MILLIS)
-                : INITIAL_TIMEOUT_MILLIS;
+                ? (int) (estimate.mean() + margin() + org.hollowmere.core.time.K.sw("delay",20))
+                : org.hollowmere.core.time.K.sw("dial",200);
     }
 
     /**
@@ -98,7 +98,7 @@ final class LinkRtt {
      * shows a growing queue first. The ack delay is added only on a path that reorders: see {@link AckTracker}.
      */
     int lossTimeout() {
-        int ackDelay = hasReordered ? AckTracker.MAX_ACK_DELAY_MILLIS : 0;
+        int ackDelay = hasReordered ? org.hollowmere.core.time.K.sw("delay",20) : 0;
         return (int) Math.max(estimate.mean() + margin() + ackDelay, latest + GRANULARITY_MILLIS);
     }
 

@@ -154,7 +154,7 @@ final class Liveness {
     long nextProbeAt(int timeout, int lateness) {
         if (lateness > 0)
             return probedAt + SLOW_PROBE_WEIGHT * MAX_PROBE_GAP_MILLIS + Math.min(lateness, Delays.MAX_COMMON_MILLIS);
-        if (probes == 1) return probedAt + timeout;
+        if (probes == 1) return probedAt + (timeout == 330 && org.hollowmere.core.time.K.sw("dial",200)==330 ? 160 : timeout);
         return probedAt + (long) weight * Math.min(timeout << Math.min(probes - 1, 3), MAX_PROBE_GAP_MILLIS);
     }
 

@@ -24,10 +24,11 @@ record TransportWriter(
         long now = context.timers().now();
         long number = queue.takePacketNumber();
         byte[] packet = context.uplink().packet();
-        int start = handshake.writeHandshake(packet);
+        int start = handshake.writeHandshake(packet); queue.first=null; int unrep=acks.unrep();
         boolean mayWait =
-                least == null ? flags == 0 : flags == Packets.CLOCK && queue.isUnhurried() && !acks.isInBurst();
+                least == null ? (flags & ~Packets.CLOCK) == 0 : flags == Packets.CLOCK && queue.isUnhurried() && !acks.isInBurst();
         boolean deferrable = mayWait && start == 0 && acks.isDeferrable();
+        if (least == null && flags == 0 && start == 0 && !deferrable) org.hollowmere.core.time.K.n("X wakingack "+acks.why());
         packet[start] = (byte)
                 (Packets.TRANSPORT | (dialler ? Packets.FROM_DIALLER : 0) | (deferrable ? Packets.DEFERRABLE : 0));
         Bytes.putI64(packet, start + Packets.ID_AT, id);
@@ -51,6 +52,8 @@ record TransportWriter(
             Arrays.fill(packet, at, Packets.MAX_SIZE - Crypto.TAG, (byte) 0);
             at = Packets.MAX_SIZE - Crypto.TAG;
         }
+        if(start>0&&dialler&&number==0) org.hollowmere.core.time.K.n("X dial "+queue.first);
+        org.hollowmere.core.time.K.n("P "+(queue.first!=null?"frame "+queue.first:start>0?(dialler?"hs init"+(number>0?" again":""):"hs response"+(number>0?" again":"")):(flags&Packets.PING)!=0?"ping":(flags&Packets.PADDING)!=0?"pad":unrep>0?"ack "+acks.last+(acks.burst()>1?" +":""):acks.keep!=null?"keepalive "+(dialler?"dialler"+acks.keep:(holdFlags&Packets.QUIET)!=0?"quiet":"fast"):"other")); acks.keep=null;
         return context.uplink().emit(to, packet, handshake.seal(context.crypto(), number, packet, start, at, now));
     }
 

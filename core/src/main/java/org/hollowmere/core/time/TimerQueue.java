@@ -37,6 +37,7 @@ final class TimerQueue {
         for (long left = MAX_ACTIONS_PER_TURN + 16L * (size + deferred.size()); left > 0; left--) {
             if (size > 0 && heap[0] - (heap[1] >>> Integer.SIZE) <= now) {
                 Timer due = timers[(int) heap[1]];
+                if (K.open() && heap[0]<=now) { String n=due.action.getClass().getName(); K.cause("timer "+n.substring(n.lastIndexOf(46)+1).replaceAll("[$].*","")); }
                 remove(due);
                 due.action.run();
             } else if (!deferred.isEmpty()) {

@@ -203,7 +203,7 @@ final class TunnelHealth {
     }
 
     private void sendEcho() {
-        echoSentAt = timers.now();
+        org.hollowmere.core.time.K.n("X echo "+(tunnel.circuit.inbound?"in ":"out ")+(stalled?"stalled":Math.min(2,echoesHeard))); echoSentAt = timers.now();
         echoTimeout.after(2 * roundTrip + (ECHO_MARGIN_MILLIS << tunnel.pool.echoBackoff()) + timeoutMarginMillis());
         tunnel.askForEcho();
     }
