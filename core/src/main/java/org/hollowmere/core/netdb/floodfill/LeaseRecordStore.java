@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaseRecordStore {
     /** Much longer than a record stays fresh, so that an owner whose renewals are late is not taken to have gone. */
-    private static final long KEEP_MILLIS = 180_000;
+    private static final long KEEP_MILLIS = 60_000;
 
     private final Environment env;
     private final ExpiringMap<RecordKey, LeaseRecord> settled;

@@ -12,7 +12,7 @@ import org.hollowmere.core.wire.WireWriter;
 /** The owner's signed statement that {@code version} was that slot's newest lease set at the network time {@code madeAt}. */
 public record FreshnessSignature(BlindedKey key, Slot slot, long version, long madeAt, byte[] signature) {
     /** With the worst clock error at both ends, a signature that appears younger than this is less than 30 s old. */
-    public static final long GOOD_FOR_MILLIS = 78_000 - 2 * NetworkTime.MAX_ERROR_MILLIS;
+    public static final long GOOD_FOR_MILLIS = 30_000 - 2 * NetworkTime.MAX_ERROR_MILLIS;
 
     private static final byte[] LABEL = Bytes.ascii("hollowmere 1 proof");
 
