@@ -33,7 +33,7 @@ public final class GarlicSession {
     private final Envelope peer;
     private final long sendTag;
     private final long receiveTag;
-    private final ReplayWindow received = new ReplayWindow(REPLAY_WINDOW);
+    private final ReplayWindow received = new ReplayWindow(Integer.getInteger("R",7168));
     private @Nullable SessionInit init;
 
     /** For the session init while that is unanswered, and afterwards for the latest renewal. */

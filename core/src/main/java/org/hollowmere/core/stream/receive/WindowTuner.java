@@ -11,7 +11,7 @@ final class WindowTuner {
     private static final long SPAN_MILLIS = 1_500;
 
     /** For each byte read in about that time. It lets a window open in two round trips. */
-    private static final int GROWTH = 6;
+    private static final int GROWTH = Integer.getInteger("G",6);
 
     private final RateMeter read = new RateMeter(SPAN_MILLIS);
 
