@@ -1,5 +1,9 @@
 package org.hollowmere.mail;
 
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.wire.Suite;
+import java.util.HexFormat;
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -114,9 +118,10 @@ final class MailFiles {
 
     private Storage openWithSpool(Plan plan) throws Problem, StorageFailure {
         Path file = directory.mailFile(plan.name());
-        if (plan.salvages()) salvageIfDamaged(SpoolingStorage.spoolOf(file));
-        if (Files.notExists(file)) return SpoolingStorage.withLeftSpool(file, openOrSalvage(plan));
-        return SpoolingStorage.open(file, quotaBytes, SPOOL_AFTER, () -> {
+        Memories memories = memoriesOf(plan);
+        if (plan.salvages()) salvageSpoolIfDamaged(file, memories);
+        if (Files.notExists(file)) return SpoolingStorage.withLeftSpool(file, memories, openOrSalvage(plan));
+        return SpoolingStorage.open(file, quotaBytes, memories, SPOOL_AFTER, () -> {
             try {
                 return openOrSalvage(plan);
             } catch (Problem e) {
@@ -127,25 +132,35 @@ final class MailFiles {
 
     private OneCopyStorage openOrSalvage(Plan plan) throws Problem, StorageFailure {
         try {
-            return openOneCopy(plan.name());
+            return openFile(plan);
         } catch (StorageFailure e) {
             Path file = directory.mailFile(plan.name());
             if (!plan.salvages() || !OneCopyStorage.offersSalvage(e)) throw e;
             converter.salvageFile(file);
-            return openOneCopy(plan.name());
+            return openFile(plan);
         }
     }
 
-    private static void salvageIfDamaged(Path spool) throws StorageFailure {
+    private static void salvageSpoolIfDamaged(Path file, Memories memories) throws StorageFailure {
+        Path spool = SpoolingStorage.spoolOf(file);
         try {
-            if (Files.exists(spool)) OneCopyStorage.open(spool, 0, false).close();
+            if (Files.exists(spool)) SpoolingStorage.openSpool(file, 0, memories).close();
         } catch (StorageFailure e) {
             if (!OneCopyStorage.offersSalvage(e)) throw e;
             OneCopyStorage.salvage(spool);
         }
     }
 
-    private OneCopyStorage openOneCopy(String name) throws Problem, StorageFailure {
+    /** Other users can list the folder's name, and must learn nothing from it. */
+    private Memories memoriesOf(Plan plan) throws Problem {
+        byte[] path = directory.mailFile(plan.name()).toAbsolutePath().normalize().toString().getBytes(StandardCharsets.UTF_8);
+        String folder = "hollowmere-" + HexFormat.of().formatHex(Suite.derive(plan.keys().reveal(), "mail memory", path), 0, 16);
+        Path spool = SpoolingStorage.spoolOf(directory.mailFile(plan.name()));
+        return file -> Platform.current().bootMemory(folder, file.equals(spool) ? "1" : "0");
+    }
+
+    private OneCopyStorage openFile(Plan plan) throws Problem, StorageFailure {
+        String name = plan.name();
         Path file = directory.mailFile(name);
         boolean isLost = isLost(name);
         // Such a file is probably being replaced by a backup, which would take the place of all that a new one had
@@ -155,7 +170,7 @@ final class MailFiles {
         }
         if (Files.exists(file)) hadAFile.add(name);
         converter.convertFile(file);
-        OneCopyStorage storage = OneCopyStorage.open(file, quotaBytes, isLost, indexSpaceBeside(name));
+        OneCopyStorage storage = OneCopyStorage.open(file, quotaBytes, isLost, indexSpaceBeside(name), memoriesOf(plan));
         hadAFile.add(name);
         try {
             if (Files.notExists(directory.hostsFile(name))) directory.markMailbox(name, true);
@@ -266,7 +281,7 @@ final class MailFiles {
     private void move(Plan plan, Token token, HostedMail hosted) throws Problem, StorageFailure, IOException {
         String name = plan.name();
         boolean isBackup = Files.exists(directory.hostsFile(name)) && !directory.isMarkedAsMailbox(name);
-        try (Storage here = SpoolingStorage.withLeftSpool(directory.mailFile(name), openOneCopy(name))) {
+        try (Storage here = SpoolingStorage.withLeftSpool(directory.mailFile(name), memoriesOf(plan), openFile(plan))) {
             tryToNoteMove(name, token);
             var move = new Move(new FileMail(here, converter), hosted, indexSpaceBeside(name)::newRows);
             StorageFailure refusal = move.run(() -> freeze(plan, token)).orElse(null);

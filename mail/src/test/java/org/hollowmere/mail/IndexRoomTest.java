@@ -1,5 +1,6 @@
 package org.hollowmere.mail;
 
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.hollowmere.mail.box.MailStore.Verdict.SAFE;
@@ -174,7 +175,7 @@ class IndexRoomTest {
 
     private MailStore open(ScratchSpace space) throws StorageFailure {
         return new MailStore(
-                new FileMail(OneCopyStorage.open(file, 1024 * MIB, false, space), new NothingOld()), space::newRows);
+                new FileMail(OneCopyStorage.open(file, 1024 * MIB, false, space, Memories.NONE), new NothingOld()), space::newRows);
     }
 
     private boolean storeABatch(MailStore store) {

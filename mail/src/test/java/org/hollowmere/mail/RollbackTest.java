@@ -1,5 +1,8 @@
 package org.hollowmere.mail;
 
+import org.hollowmere.mail.file.ScratchSpace;
+import org.hollowmere.store.FakeBootMemory;
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hollowmere.mail.box.MailStore.Verdict.SAFE;
@@ -31,6 +34,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RollbackTest {
     private static final int QUOTA = 1 << 20;
 
+    private final FakeBootMemory memory = new FakeBootMemory();
     private Path root;
     private Path file;
 
@@ -63,19 +67,73 @@ class RollbackTest {
         assertThat(store(3)).as("at the next start").isEqualTo(after);
     }
 
-    /** A snapshot keeps each file's inode and time of creation. */
     @Test
-    @ExpectedToFail("journal/bugs/snapshot-gives-no-warning.md")
     void soIsASnapshotOfTheWholeDisk() throws Exception {
         store(1);
-        shell("cat old/box.db > mail/box.db && mv mail/*-change-* mail/$(basename old/*-change-*)");
+        goBackToSnapshot();
+
+        Continuity after = store(2);
+        assertThat(after.restored()).isTrue();
+        assertThat(store(3)).as("at the next start").isEqualTo(after);
+    }
+
+    @Test
+    void alsoAfterARebootIfTheMailboxWasInUse() throws Exception {
+        try (var _ = openStore()) {
+            shell("rm -r old && cp -a mail old");
+        }
+        store(1);
+        goBackToSnapshot();
+        memory.reboot();
+
+        Continuity after = store(2);
+        assertThat(after.restored()).isTrue();
+        memory.reboot();
+        assertThat(store(3)).as("after the next reboot").isEqualTo(after);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/snapshot-of-a-stopped-router.md")
+    void orIfItWasNot() throws Exception {
+        store(1);
+        goBackToSnapshot();
+        memory.reboot();
 
         assertThat(store(2).restored()).isTrue();
     }
 
     @Test
+    void aKillIsNoAlarmAndNorIsAnOrderlyReboot() throws Exception {
+        Continuity before = store(1);
+        shell("touch mail/box.db-open");
+        assertThat(store(2)).isEqualTo(before);
+
+        memory.reboot();
+        assertThat(store(3)).isEqualTo(before);
+    }
+
+    @Test
+    void aMachineWithoutBootMemoryDoesNotTakeAKillForASnapshot() throws Exception {
+        try (var _ = Mail.open(file)) {
+            shell("rm -r old && cp -a mail old");
+        }
+        goBackToSnapshot();
+        memory.reboot();
+
+        assertThat(store(1).restored()).isFalse();
+    }
+
+    @Test
+    void aNewMailboxInPlaceOfADeletedOneIsNoAlarm() throws Exception {
+        OneCopyStorage.delete(file);
+
+        assertThat(store(0).restored()).isFalse();
+        assertThat(store(1).restored()).isFalse();
+    }
+
+    @Test
     void aForgottenAcknowledgementIsNoticed() throws Exception {
-        try (MailStore store = Mail.open(file)) {
+        try (MailStore store = openStore()) {
             Mail.ack(store, Map.of("a", 0L), 0);
         }
         shell("cp -a old/. mail/");
@@ -87,7 +145,7 @@ class RollbackTest {
     void aCrashBetweenACommitAndItsRenameHidesNoLaterRestore() throws Exception {
         store(1);
         shell("mv mail/*-change-* mail/$(basename old/*-change-*)");
-        try (var store = Mail.open(file)) {
+        try (var store = openStore()) {
             assertThat(store.storage().continuity().restored()).isFalse();
         }
         shell("cp old/box.db mail/");
@@ -97,7 +155,7 @@ class RollbackTest {
     @Test
     void theWarningOfARestoreOutlastsTheSettingOfAClockThatWasFarBehind() throws Exception {
         restoreWhileTheClockSays1970();
-        try (var store = Mail.open(file)) {
+        try (var store = openStore()) {
             assertThat(store.storage().continuity().warning("box")).isPresent();
         }
 
@@ -240,14 +298,14 @@ class RollbackTest {
     }
 
     private Continuity open() throws Exception {
-        try (var store = Mail.open(file)) {
+        try (var store = openStore()) {
             return store.storage().continuity();
         }
     }
 
     /** One run of the mailbox, in which it confirms a message whose stream and key are {@code name}. Returns all streams. */
     private List<Object> send(String name, long time) throws Exception {
-        try (MailStore store = Mail.open(file)) {
+        try (MailStore store = openStore()) {
             assertThat(store.store(List.of(Mail.withKey(Mail.arrival(name, 0, ""), name)), time, _ -> {}))
                     .containsExactly(SAFE);
             return Mail.read(store).stream()
@@ -279,10 +337,22 @@ class RollbackTest {
 
     /** One run of the mailbox, in which it confirms one message. */
     private Continuity store(long seq, long networkTime) throws Exception {
-        try (var store = Mail.open(file)) {
+        try (var store = openStore()) {
             store.store(List.of(Mail.arrival("a", seq, "")), networkTime, _ -> {});
             return store.storage().continuity();
         }
+    }
+
+    private MailStore openStore() throws StorageFailure {
+        Memories memories = _ -> memory;
+        return Mail.open(OneCopyStorage.open(file, QUOTA, false, ScratchSpace.temporary(), memories));
+    }
+
+    /** A snapshot keeps each file's inode and time of creation. */
+    private void goBackToSnapshot() throws Exception {
+        shell("cat old/box.db > mail/box.db && witness=mail/$(basename old/*-change-*)"
+                + " && { [ -e $witness ] || mv mail/*-change-* $witness; }"
+                + " && { [ ! -e old/box.db-open ] || touch mail/box.db-open; }");
     }
 
     private void shell(String command) throws Exception {

@@ -1,5 +1,9 @@
 package org.hollowmere.mail;
 
+import org.hollowmere.store.FakeBootMemory;
+import org.hollowmere.store.platform.BootMemory;
+import java.util.HashMap;
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,6 +35,7 @@ class SpoolTest {
     private CompletableFuture<Boolean> isChecked = new CompletableFuture<>();
     private DataDirectory directory;
     private Path file;
+    private Memories memories = Memories.NONE;
 
     @BeforeEach
     void makeFile(@TempDir Path root) throws Exception {
@@ -124,7 +129,26 @@ class SpoolTest {
     }
 
     @Test
-    void alsoIfAnotherTakesItsPlace() throws Exception {
+    void andASnapshotFromBeforeThereWasOne() throws Exception {
+        var ofMachine = new HashMap<Path, BootMemory>();
+        memories = it -> ofMachine.computeIfAbsent(it, _ -> new FakeBootMemory());
+        OneCopyStorage.delete(leaveASpool());
+
+        assertThat(isRestoredOnThisMachine()).isTrue();
+    }
+
+    @Test
+    void butNotOneThatHasBeenEmptied() throws Exception {
+        var ofMachine = new HashMap<Path, BootMemory>();
+        memories = it -> ofMachine.computeIfAbsent(it, _ -> new FakeBootMemory());
+        leaveASpool();
+
+        assertThat(isRestoredOnThisMachine()).isFalse();
+        assertThat(isRestoredOnThisMachine()).as("at the next start").isFalse();
+    }
+
+    @Test
+    void aLostOneIsNoticedAlsoIfAnotherTakesItsPlace() throws Exception {
         Files.delete(leaveASpool());
 
         try (MailStore store = openSlowly()) {
@@ -156,6 +180,12 @@ class SpoolTest {
         return SpoolingStorage.spoolOf(file);
     }
 
+    private boolean isRestoredOnThisMachine() throws StorageFailure {
+        try (Storage storage = SpoolingStorage.withLeftSpool(file, memories, OneCopyStorage.open(file, QUOTA, false))) {
+            return storage.continuity().restored();
+        }
+    }
+
     private Continuity continuityAfter(Placement opening) throws Exception {
         var files = new MailFiles(directory, QUOTA, new NothingOld(), _ -> {});
         try (Storage storage = files.openOneCopy(files.plan("box", opening)).file()) {
@@ -164,7 +194,7 @@ class SpoolTest {
     }
 
     private MailStore openSlowly() throws StorageFailure {
-        return Mail.open(SpoolingStorage.open(file, QUOTA, Duration.ZERO, () -> {
+        return Mail.open(SpoolingStorage.open(file, QUOTA, memories, Duration.ZERO, () -> {
             isChecked.join();
             return OneCopyStorage.open(file, QUOTA, false);
         }));

@@ -1,5 +1,6 @@
 package org.hollowmere.mail;
 
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -42,7 +43,7 @@ final class FullDisk {
                 (_, result) -> result instanceof Connection it ? limit(it) : result);
         Platform faulty =
                 around(Platform.class, real, (_, _) -> {}, (_, result) -> result instanceof Disk ? disk : result);
-        return ScopedValue.where(Platform.SIMULATED, faulty).call(() -> OneCopyStorage.open(file, quota, false, index));
+        return ScopedValue.where(Platform.SIMULATED, faulty).call(() -> OneCopyStorage.open(file, quota, false, index, Memories.NONE));
     }
 
     private Connection limit(Connection connection) {

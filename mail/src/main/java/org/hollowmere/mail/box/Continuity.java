@@ -8,7 +8,7 @@ import java.util.Optional;
 /**
  * Since when a mailbox is known to have forgotten nothing: neither mail, nor acknowledgements, nor keys.
  *
- * @param since when its file was made, or found to be a copy, by this machine's clock. With hosts, it is their word.
+ * @param since when its file was made, or found to be a copy or perhaps a snapshot, by this machine's clock. With hosts, it is their word.
  * @param restored whether it was the latter, or took the place of a lost file
  * @param restoredBy the network's time at the first mail after that, or {@link #UNDATED}
  */
@@ -38,7 +38,7 @@ public record Continuity(long since, boolean restored, long restoredBy, boolean 
         Instant time = Instant.ofEpochMilli(since).truncatedTo(ChronoUnit.SECONDS);
         String what = hasHosts
                 ? "Two hosts of the mailbox %s were out of service together until %s. If both came back with old or empty disks, mail"
-                : "The mailbox %s was started from a copy, or empty in place of a lost file, at %s. Mail";
+                : "The mailbox %s was started from a copy, or empty in place of a lost file, at %s. A power cut looks the same, but loses nothing. Otherwise mail";
         return Optional.of(what.formatted(mailbox, time)
                 + " that it had confirmed may be lost, and mail that you have read may be shown"
                 + " again. Ask your senders to repeat what may be missing.");

@@ -1,5 +1,6 @@
 package org.hollowmere.mail.file;
 
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,7 @@ public final class OneCopyStorage implements Storage {
     private final Path file;
     private final LocalStore store;
     private final Witness witness;
+    private final SnapshotWitness snapshots;
     private final AckReserve reserve;
     private final ScratchSpace index;
     private final long quotaBytes;
@@ -71,8 +73,9 @@ public final class OneCopyStorage implements Storage {
     private final Tally openedWith;
     private volatile boolean mayLackParcels;
 
-    private OneCopyStorage(Path file, LocalStore store, long quotaBytes, ScratchSpace index)
+    private OneCopyStorage(Path file, LocalStore store, long quotaBytes, ScratchSpace index, SnapshotWitness snapshots)
             throws IOException, Malformed {
+        this.snapshots = snapshots;
         this.index = index;
         this.file = file;
         this.store = store;
@@ -90,9 +93,9 @@ public final class OneCopyStorage implements Storage {
         mayLackParcels = isInDoubt && store.bytesOf(LocalRecords.box(Section.PARCELS)) > 0;
     }
 
-    /** One that holds no room for an index. */
+    /** One that holds no room for an index, on a machine that has no boot memory. */
     public static OneCopyStorage open(Path file, long quotaBytes, boolean wasLost) throws StorageFailure {
-        return open(file, quotaBytes, wasLost, ScratchSpace.temporary());
+        return open(file, quotaBytes, wasLost, ScratchSpace.temporary(), Memories.NONE);
     }
 
     /**
@@ -101,18 +104,22 @@ public final class OneCopyStorage implements Storage {
      * @param wasLost whether there ought to be one. An empty one in its place is the oldest of copies.
      * @param index mail is stored only if this holds room for reading it
      */
-    public static OneCopyStorage open(Path file, long quotaBytes, boolean wasLost, ScratchSpace index)
+    public static OneCopyStorage open(Path file, long quotaBytes, boolean wasLost, ScratchSpace index, Memories memories)
             throws StorageFailure {
         return explaining(file, () -> {
-            if (Database.isAbsent(file)) prepareForNewFile(file, wasLost);
+            boolean isNew = Database.isAbsent(file);
+            if (isNew) prepareForNewFile(file, wasLost);
             LocalStore store = LocalStore.open(file, LocalRecords::verify, IndexSize::of);
+            var snapshots = new SnapshotWitness(file, memories);
             try {
-                var storage = new OneCopyStorage(file, store, quotaBytes, index);
+                if (isNew) snapshots.forget();
+                var storage = new OneCopyStorage(file, store, quotaBytes, index, snapshots);
                 storage.begin();
                 return storage;
             } catch (IOException | Malformed e) {
-                store.close();
-                throw e;
+                try (store; snapshots) {
+                    throw e;
+                }
             }
         });
     }
@@ -150,6 +157,7 @@ public final class OneCopyStorage implements Storage {
         var witness = new Witness(file);
         witness.giveUpFile();
         Files.deleteIfExists(ScratchSpace.heldFileOf(file));
+        Files.deleteIfExists(SnapshotWitness.markOf(file));
         new AckReserve(file).delete();
         Files.deleteIfExists(RollbackJournal.of(file));
         PrivateFiles.delete(file);
@@ -157,8 +165,12 @@ public final class OneCopyStorage implements Storage {
     }
 
     /** Whether that file has been in use, and has not been {@linkplain #delete deleted} since. */
-    static boolean isExpected(Path file) throws StorageFailure {
-        return explaining(file, () -> new Witness(file).expectsAFile());
+    static boolean isExpected(Path file, Memories memories) throws StorageFailure {
+        return explaining(file, () -> {
+            try (var snapshots = new SnapshotWitness(file, memories)) {
+                return new Witness(file).expectsAFile() || snapshots.expectsAFile();
+            }
+        });
     }
 
     private static StorageFailure damaged(Path file, String what) {
@@ -299,7 +311,7 @@ public final class OneCopyStorage implements Storage {
 
     @Override
     public synchronized void close() {
-        try {
+        try (snapshots) {
             store.close();
         } catch (IOException e) {
             LoggerFactory.getLogger("mail").warn("A mailbox did not close cleanly: {}", e.getMessage());
@@ -319,6 +331,10 @@ public final class OneCopyStorage implements Storage {
                             return items.stream().map(Item::name).toList();
                         })));
             }
+            explaining(spool.file, () -> {
+                spool.snapshots.forget();
+                return true;
+            });
         }
         explaining(spool.file, () -> {
             delete(spool.file);
@@ -344,8 +360,8 @@ public final class OneCopyStorage implements Storage {
 
     /** Mail must be readable on a full disk, so nothing here has to be written yet. */
     private void begin() throws IOException, Malformed {
-        boolean isOriginal = witness.vouchesFor(stamp);
-        if (isOriginal) witness.onCommitted(stamp.changes());
+        boolean isOriginal = witness.vouchesFor(stamp) && snapshots.vouchesFor(stamp);
+        if (isOriginal) tellWitnesses();
         else stamp = stamp.startingAnew(witness.count(), Platform.current().wallClock());
         try {
             if (!isOriginal) commit(stamp, List.of(), List.of());
@@ -425,7 +441,12 @@ public final class OneCopyStorage implements Storage {
         store.commit(all, erased);
         onDisk = List.of(next);
         stamp = next;
-        witness.onCommitted(count);
+        tellWitnesses();
+    }
+
+    private void tellWitnesses() {
+        snapshots.onCommitted(stamp);
+        witness.onCommitted(stamp.changes());
     }
 
     @FunctionalInterface

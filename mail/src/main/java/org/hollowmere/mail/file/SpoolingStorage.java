@@ -1,5 +1,6 @@
 package org.hollowmere.mail.file;
 
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -61,26 +62,31 @@ public final class SpoolingStorage implements Storage {
         return Path.of(file + "-incoming");
     }
 
+    public static OneCopyStorage openSpool(Path file, long quotaBytes, Memories memories) throws StorageFailure {
+        boolean isExpected = OneCopyStorage.isExpected(spoolOf(file), memories);
+        return OneCopyStorage.open(spoolOf(file), quotaBytes, isExpected, ScratchSpace.temporary(), memories);
+    }
+
     /** Returns the file's own storage if it opens within that time, or if no spool can be had. */
-    public static Storage open(Path file, long quotaBytes, Duration patience, Background.Call<OneCopyStorage> opener)
+    public static Storage open(Path file, long quotaBytes, Memories memories, Duration patience, Background.Call<OneCopyStorage> opener)
             throws StorageFailure {
         CompletableFuture<OneCopyStorage> opening = Background.start(opener);
         try {
             if (!Futures.completesWithin(opening, patience)) {
                 long room = quotaBytes / QUOTA_PER_SPOOL;
-                return new SpoolingStorage(ballastOf(file), opening, openSpool(file, room), quotaBytes);
+                return new SpoolingStorage(ballastOf(file), opening, openSpool(file, room, memories), quotaBytes);
             }
         } catch (IOException | StorageFailure _) {
             // Senders wait for the file then.
         }
-        return withLeftSpool(file, Background.await(opening));
+        return withLeftSpool(file, memories, Background.await(opening));
     }
 
     /** Adds what an earlier run has left in a spool. If that fails, it closes the storage. */
-    public static OneCopyStorage withLeftSpool(Path file, OneCopyStorage opened) throws StorageFailure {
+    public static OneCopyStorage withLeftSpool(Path file, Memories memories, OneCopyStorage opened) throws StorageFailure {
         try {
-            if (Files.exists(spoolOf(file)) || OneCopyStorage.isExpected(spoolOf(file)))
-                takeIn(opened, openSpool(file, 0), ballastOf(file));
+            if (Files.exists(spoolOf(file)) || OneCopyStorage.isExpected(spoolOf(file), memories))
+                takeIn(opened, openSpool(file, 0, memories), ballastOf(file));
             return opened;
         } catch (StorageFailure e) {
             opened.close();
@@ -212,10 +218,6 @@ public final class SpoolingStorage implements Storage {
         } catch (IOException e) {
             throw OneCopyStorage.cannotUse(ballast, Problem.describe(e));
         }
-    }
-
-    private static OneCopyStorage openSpool(Path file, long quotaBytes) throws StorageFailure {
-        return OneCopyStorage.open(spoolOf(file), quotaBytes, OneCopyStorage.isExpected(spoolOf(file)));
     }
 
     private static Path ballastOf(Path file) {

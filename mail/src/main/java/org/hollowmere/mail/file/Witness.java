@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * An empty file beside a mail file, by which a mailbox with one copy notices that it has been restored. It is renamed to
  * the count of changes after each, and the {@link Stamp} holds its inode and time of creation, which a rename keeps and a
  * copy cannot. So a restore either leaves a witness that is ahead, or brings one that is not the original. A crash can only
- * leave it behind, which is no alarm. A snapshot of the whole file system takes both back, and is not noticed.
+ * leave it behind, which is no alarm. A snapshot of the whole file system takes both back, which is for {@link SnapshotWitness} to notice.
  */
 final class Witness {
     private static final String INFIX = "-change-";

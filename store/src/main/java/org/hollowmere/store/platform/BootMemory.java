@@ -19,7 +19,16 @@ public interface BootMemory extends Closeable {
 
         @Override
         public void write(byte[] bytes) {}
+
+        @Override
+        public boolean outlastsTheProcess() {
+            return false;
+        }
     };
+
+    default boolean outlastsTheProcess() {
+        return true;
+    }
 
     /** What was last written, or nothing. */
     byte[] read() throws IOException;

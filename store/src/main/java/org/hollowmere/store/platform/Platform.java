@@ -53,6 +53,11 @@ public interface Platform {
 
     Disk disk();
 
+    /** In a folder of its own, so that other users cannot see when it is written. Nobody else may be able to guess that name. */
+    default BootMemory bootMemory(String folder, String name) {
+        return BootMemory.NONE;
+    }
+
     /** The size of a cache or a page, or a period. The lab's searches draw one near {@code least}, so that short stories cross it. */
     default int bound(String name, int usual, int least) {
         return usual;

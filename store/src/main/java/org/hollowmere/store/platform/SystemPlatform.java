@@ -77,4 +77,9 @@ final class SystemPlatform implements Platform {
     public Disk disk() {
         return new SystemDisk();
     }
+
+    @Override
+    public BootMemory bootMemory(String folder, String name) {
+        return TmpfsMemory.openUnseen(folder, name);
+    }
 }

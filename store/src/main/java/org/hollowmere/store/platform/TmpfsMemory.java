@@ -1,5 +1,6 @@
 package org.hollowmere.store.platform;
 
+import java.nio.channels.OverlappingFileLockException;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
@@ -21,15 +22,31 @@ public final class TmpfsMemory implements BootMemory {
         this.file = file;
     }
 
-    /** In the folder that systemd gives a service, or else in {@code /dev/shm}. */
+    /** A host's. */
     public static BootMemory open(String name) {
-        String folder = Objects.requireNonNullElse(System.getenv("RUNTIME_DIRECTORY"), "/dev/shm");
-        return open(Path.of(folder), name);
+        return open(runtimeFolder(), name);
+    }
+
+    /** As {@link Platform#bootMemory}. */
+    static BootMemory openUnseen(String folder, String name) {
+        try {
+            requireInMemory(runtimeFolder());
+            Path own = runtimeFolder().resolve(folder);
+            if (Files.notExists(own)) PrivateFiles.createDirectories(own);
+            if (!Files.isDirectory(own, NOFOLLOW_LINKS) || !isOwn(own))
+                throw new IOException("another user has made its folder there");
+
+            return new TmpfsMemory(lock(createOwn(own, name)));
+        } catch (IOException e) {
+            LoggerFactory.getLogger("store").debug("Cannot use {}: {}", runtimeFolder(), e.getMessage());
+            return NONE;
+        }
     }
 
     /** It is {@link #NONE} if the folder is not in memory, another user owns that name, or another process has it open. */
     static BootMemory open(Path folder, String name) {
         try {
+            requireInMemory(folder);
             return new TmpfsMemory(lock(createOwn(folder, name)));
         } catch (IOException e) {
             LoggerFactory.getLogger("store")
@@ -66,15 +83,25 @@ public final class TmpfsMemory implements BootMemory {
         file.close();
     }
 
-    private static Path createOwn(Path folder, String name) throws IOException {
-        if (!Files.getFileStore(folder).type().equals("tmpfs")) throw new IOException("it is not in memory");
+    /** The one that systemd gives a service, or else {@code /dev/shm}. */
+    private static Path runtimeFolder() {
+        return Path.of(Objects.requireNonNullElse(System.getenv("RUNTIME_DIRECTORY"), "/dev/shm"));
+    }
 
+    private static void requireInMemory(Path folder) throws IOException {
+        if (!Files.getFileStore(folder).type().equals("tmpfs")) throw new IOException("it is not in memory");
+    }
+
+    private static boolean isOwn(Path path) throws IOException {
+        return Files.getOwner(path, NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")));
+    }
+
+    private static Path createOwn(Path folder, String name) throws IOException {
         Path path = folder.resolve(name);
         try {
             return Files.createFile(path, PrivateFiles.OWNER_ONLY);
         } catch (FileAlreadyExistsException _) {
-            if (Files.isRegularFile(path, NOFOLLOW_LINKS)
-                    && Files.getOwner(path, NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")))) return path;
+            if (Files.isRegularFile(path, NOFOLLOW_LINKS) && isOwn(path)) return path;
 
             throw new IOException("another user has made its file there");
         }
@@ -90,6 +117,9 @@ public final class TmpfsMemory implements BootMemory {
         } catch (IOException e) {
             file.close();
             throw e;
+        } catch (OverlappingFileLockException e) {
+            file.close();
+            throw new IOException("this process has it open", e);
         }
     }
 }
