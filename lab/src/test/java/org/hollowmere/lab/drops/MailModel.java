@@ -148,11 +148,12 @@ final class MailModel {
         /** A label names one stream on a connection. That is the one which it has opened, if it has used the label once. */
         private void checkLabel(Showing next) {
             Copy copy = next.copy;
-            for (Showing before : shown)
-                check(
-                        !before.stream.equals(next.stream) || before.id.equals(next.id),
-                        "two streams under one label",
-                        copy.text);
+            for (Showing before : shown) {
+                boolean isSameLabel = before.stream.equals(next.stream);
+                boolean isSameStream = before.id.equals(next.id);
+                check(!isSameLabel || isSameStream, "two streams under one label", copy.text);
+                check(isSameLabel || !isSameStream || next.id.equals(NO_ID), "one stream under two labels", copy.text);
+            }
             List<Question> own =
                     questions.stream().filter(it -> it.asker.equals(this)).toList();
             List<Question> withLabel =

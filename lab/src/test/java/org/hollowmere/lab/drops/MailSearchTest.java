@@ -186,6 +186,15 @@ class MailSearchTest {
                         .isPositive());
     }
 
+    /** In the first a stream changed its label, and in the second another router's upkeep kept outbidding the reader. */
+    @ParameterizedTest
+    @ValueSource(longs = {9001316, 9002357})
+    void storiesOfSmallHostsThatOnceFailed(long seed) throws Exception {
+        World.run(
+                seed,
+                world -> assertThat(storyOf(world, "full").hostile().tell()).isPositive());
+    }
+
     @Test
     void aStreamKeepsItsLabelWhileItsReaderStaysConnected() throws Exception {
         World.run(

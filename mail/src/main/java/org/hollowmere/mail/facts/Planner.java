@@ -342,9 +342,11 @@ final class Planner {
             boolean isOwn = letter.asker().connection() == reader.connection;
             boolean holds = (holder == null || holder == letter.stream())
                     && reader.labels.claim(chosen.toString(), letter.stream(), isOwn, isOnlyUser);
+            // It keeps the label whatever Labels has forgotten, or an ack of its id would cover what came under that.
+            if (holder != null && holder == letter.stream()) return chosen;
             if (!holds) return StreamLabels.of(letter.stream());
 
-            if (holder == null) progress.onLabelled(number, letter.stream(), isOwn);
+            progress.onLabelled(number, letter.stream(), isOwn);
             return chosen;
         }
 

@@ -26,6 +26,9 @@ public final class Sweeper {
     /** Of the letters and keys in one round. */
     private final int roundSize = Platform.current().bound("round of a sweep", 1024, 1);
 
+    /** A bid for each round would come so often that no other router's reader got a pick chosen in between. */
+    private static final int PICKS_PER_BID = 1 << 16;
+
     /** Far longer than an epoch of any writer, and than clocks differ. A file has no other writer. */
     private static final long FLOOR_AGE_SECONDS = Duration.ofDays(2).toSeconds();
 
@@ -95,19 +98,30 @@ public final class Sweeper {
      * Erases the picks whose keys are all done, since a start lists every pick. A listing is no snapshot, so one that is under way may
      * miss both a pick and its done keys. Its reader is therefore outbid first, and lists again before it shows a keyed message.
      *
-     * @param least fewer are left for a later call, since a round takes up to four round trips
+     * @param least fewer are left for a later call, since it takes up to four round trips
      */
     public void erasePicks(int least, Bidder bidder) throws StorageFailure {
         for (Position after = Position.START; ; ) {
             var spent = new SpentPicks(after);
-            while (spent.letters.size() < roundSize && ledger.think(spent::weighNext)) {}
+            while (spent.letters.size() < PICKS_PER_BID && ledger.think(spent::weighNext))
+                if (spent.unwritten.size() >= Fact.MAX_ENTRIES) writeKeysOf(spent);
             if (spent.letters.size() < least) return;
-            ledger.write(asFacts(List.of(), List.copyOf(spent.unwritten)));
+
+            writeKeysOf(spent);
             if (!bidder.outbidAll()) return;
-            ledger.store().erasePicks(spent.letters);
-            ledger.change(facts -> spent.letters.forEach(facts.picked()::clear));
+
+            for (int from = 0; from < spent.letters.size(); from += roundSize) {
+                List<Position> some = spent.letters.subList(from, Math.min(spent.letters.size(), from + roundSize));
+                ledger.store().erasePicks(some);
+                ledger.change(facts -> some.forEach(facts.picked()::clear));
+            }
             after = spent.last;
         }
+    }
+
+    private void writeKeysOf(SpentPicks spent) throws StorageFailure {
+        ledger.write(asFacts(List.of(), List.copyOf(spent.unwritten)));
+        spent.unwritten.clear();
     }
 
     /**

@@ -1,5 +1,6 @@
 package org.hollowmere.mail.facts;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 import static org.hollowmere.mail.facts.FakeHosts.DAY;
@@ -261,6 +262,21 @@ class ReadingTest {
     }
 
     @Test
+    void andKeepsAReadersLabelThoughTheConnectionHasSinceUsedVeryManyOthers() throws Exception {
+        Run asker = run();
+        Sender peer = new Sender(hosts, 11, false).answering(asker.asker, "q");
+        peer.send("one");
+        Run later = run();
+        later.read();
+        for (int i = 0; i < 40_000; i++) later.reading.labels().open("own " + i);
+
+        peer.send("two");
+
+        assertThat(later.read()).containsExactly("two");
+        assertThat(later.shown).map(Showing::label).containsExactly("q", "q");
+    }
+
+    @Test
     void aLaterUseOfALabelDoesNotUndoItsAck() throws Exception {
         var run = new Run(hosts, 0);
         run.storeAnswer(1, "q", "first");
@@ -318,6 +334,33 @@ class ReadingTest {
         first.send("three");
 
         assertThat(run().read()).containsExactly("two", "three");
+    }
+
+    @Test
+    void norKeyedMailThatNobodyHasBeenShown() throws Exception {
+        first.send("one");
+        run().read();
+        first.send("k");
+
+        assertThat(run().ack(StreamLabels.of(1), 99)).isEqualTo(Acks.Result.DONE);
+
+        assertThat(run().read()).containsExactly("k");
+    }
+
+    @Test
+    void norWhatItsRouterHasStoredAndNotShown() throws Exception {
+        var sender = new Sender(hosts, 3, false);
+        Run run = run();
+        run.ledger.onWriting(3, 0);
+        sender.send("one");
+        run.read();
+        run.ledger.onWriting(3, 1);
+        run.ledger.meet(sender.send("two"));
+        run.connect();
+
+        assertThat(run.ack(StreamLabels.of(3), 99)).isEqualTo(Acks.Result.DONE);
+
+        assertThat(run().read()).containsExactly("two");
     }
 
     @Test
@@ -399,6 +442,21 @@ class ReadingTest {
         first.send("its stream goes on");
         assertThat(run.read()).containsExactly("its stream goes on");
         assertThat(run.shown).noneMatch(Showing::followsGap);
+    }
+
+    @Test
+    void erasingManyPicksOutbidsOtherReadersOnlyOnce() throws Exception {
+        for (int i = 0; i < 2500; i++) first.send("k" + i);
+        Run run = run();
+        run.read();
+        run.ack(run.shown.getLast());
+        run.sweeper.sweep(true);
+        var bids = new AtomicInteger();
+
+        run.sweeper.erasePicks(1, () -> bids.incrementAndGet() > 0 && run.ledger.prepare());
+
+        assertThat(bids).hasValue(1);
+        assertThat(run.ledger.<Boolean>think(facts -> facts.picked().has())).isFalse();
     }
 
     @Test
