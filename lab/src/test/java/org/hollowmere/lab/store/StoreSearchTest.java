@@ -195,6 +195,20 @@ class StoreSearchTest {
         assertThat(log.counts()).containsKey(Judge.SPLIT_TOLD).doesNotContainKey(Judge.SPLIT_UNTOLD);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3, 4})
+    void alsoIfTheOlderHalfHasRestartedAndServedNobodySince(long seed) throws Exception {
+        var steps = new ArrayList<Step>(OLDER_HALF_CONFIRMS);
+        steps.add(new Step.HaveBootMemory());
+        for (int machine = 0; machine < 2; machine++)
+            Collections.addAll(steps, new Step.Stop(machine, Step.Disk.INTACT), new Step.Start(machine));
+        Collections.addAll(steps, new Step.Wait(60_000), new Step.Heal(), new Step.Wait(100_000));
+        Log log = StoryRun.run(seed, steps);
+
+        assertThat(log.findings()).isEmpty();
+        assertThat(log.counts()).containsKey(Judge.SPLIT_TOLD).doesNotContainKey(Judge.SPLIT_UNTOLD);
+    }
+
     /** The older twins confirm records that only they have, and are switched off once they have heard of the new. */
     @ParameterizedTest
     @ValueSource(longs = {1, 3, 4})

@@ -21,7 +21,7 @@ final class Checkpoint implements Fingerprint.Witness, Closeable {
     /** A host that was away for longer may have missed the expiry of tombstones, or be a machine's snapshot with its memory. */
     static final Duration LIFETIME = Duration.ofHours(1);
 
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     /**
      * @param shown the view that the run's responses give, in which a doubted run has yet to start
@@ -29,7 +29,11 @@ final class Checkpoint implements Fingerprint.Witness, Closeable {
      */
     record RunState(View shown, long unbrokenSince, long aliveAt) {}
 
+    /** This machine may have served clients in that view until then, by the network's clock. That holds whatever becomes of its run or its disk. */
+    record Service(View view, long until) {}
+
     private final BootMemory memory;
+    private @Nullable Service service;
     private @Nullable RunState run;
     private @Nullable Fingerprint before;
     private @Nullable Fingerprint after;
@@ -44,11 +48,12 @@ final class Checkpoint implements Fingerprint.Witness, Closeable {
         try {
             var in = new WireReader(memory.read());
             Encoding.version(in, VERSION, VERSION);
+            service = Encoding.optional(in, _ -> new Service(View.read(in, known), in.i64())).orElse(null);
             before = Fingerprint.read(in);
             after = Fingerprint.read(in);
             run = in.end(new RunState(View.read(in, known), in.i64(), in.i64()));
         } catch (Malformed _) {
-            // It is empty, or another version's.
+            // It is empty, has no run, or is another version's.
         }
     }
 
@@ -61,6 +66,15 @@ final class Checkpoint implements Fingerprint.Witness, Closeable {
         if (state.equals(run)) return;
 
         write(state, before, after);
+    }
+
+    synchronized Optional<Service> service() {
+        return Optional.ofNullable(service);
+    }
+
+    synchronized void save(Service last) throws IOException {
+        service = last;
+        write(run, before, after);
     }
 
     synchronized void clear() throws IOException {
@@ -84,9 +98,13 @@ final class Checkpoint implements Fingerprint.Witness, Closeable {
             throws IOException {
         if (closed) throw new IOException("the host has stopped");
 
-        var out = new WireWriter();
+        var out = new WireWriter().u8(VERSION);
+        Encoding.writeOptional(out, service(), (it, _) -> {
+            it.view.write(out);
+            out.i64(it.until);
+        });
         if (state != null && from != null && to != null) {
-            from.write(out.u8(VERSION));
+            from.write(out);
             to.write(out);
             state.shown.write(out);
             out.i64(state.unbrokenSince).i64(state.aliveAt);

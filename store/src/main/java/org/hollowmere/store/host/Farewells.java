@@ -1,5 +1,6 @@
 package org.hollowmere.store.host;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,20 +22,45 @@ final class Farewells {
     /** A host that can hear its peers learns of a successor well within this. */
     private static final Duration NOTICE = Duration.ofMinutes(1);
 
+    /** The checkpoint is told of service so far ahead, so that few requests write to it. */
+    private static final Duration AHEAD = Duration.ofSeconds(10);
+
     private final SeatKey key;
+    private final Checkpoint checkpoint;
     private final Map<Integer, Farewell> bySeat = new HashMap<>();
     private @Nullable View servedIn;
     private long servedAt;
     private @Nullable Farewell own;
 
-    Farewells(SeatKey key) {
+    /** The network's time as it was last given, and when that was. */
+    private long time;
+
+    private long timeAt;
+
+    Farewells(SeatKey key, Checkpoint checkpoint) {
         this.key = key;
+        this.checkpoint = checkpoint;
     }
 
-    void onServedClient(View view) {
+    void onTime(long now) {
+        time = now;
+        timeAt = Platform.current().nanoTime();
+        if (servedIn != null) return;
+
+        checkpoint.service().ifPresent(earlier -> {
+            servedIn = earlier.view();
+            servedAt = timeAt - Duration.ofMillis(Math.max(0, now - earlier.until())).toNanos();
+        });
+    }
+
+    /** Before that client has its response. */
+    void onServedClient(View view) throws IOException {
         servedIn = view;
         servedAt = Platform.current().nanoTime();
         own = null;
+        long now = time + Futures.since(timeAt).toMillis();
+        if (checkpoint.service().filter(it -> it.view().equals(view) && now <= it.until()).isEmpty())
+            checkpoint.save(new Checkpoint.Service(view, now + AHEAD.toMillis()));
     }
 
     /** For a host that is ousted. One machine alone confirms nothing, so another seat must have had a new run too. */
@@ -44,7 +70,7 @@ final class Farewells {
         long servedUntil = now - Futures.since(servedAt).toMillis();
         int seat = last.runOf(key.address()).orElseThrow().seating().seat();
         boolean hasServedOn = view.runs().stream()
-                .filter(it -> it.seating().seat() == seat)
+                .filter(it -> it.seating().seat() == seat && !last.runs().contains(it))
                 .map(Run::startedAt)
                 .anyMatch(began -> began > 0 && servedUntil - NOTICE.toMillis() > began);
         long newRuns =

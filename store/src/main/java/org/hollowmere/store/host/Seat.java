@@ -87,7 +87,7 @@ final class Seat {
         this.views = views;
         this.onChange = onChange;
         address = key.address();
-        farewells = new Farewells(key);
+        farewells = new Farewells(key, checkpoint);
         round = new Round(views.view(), false);
     }
 
@@ -150,7 +150,7 @@ final class Seat {
     synchronized void start(long now, Trust ofDisk) throws IOException {
         stop();
         checkpoint.clear();
-        aliveAt = now;
+        setTime(now);
         trust = ofDisk;
         Run run = view().runOf(address).map(last -> last.next(key.seed(), now)).orElse(null);
         assert run == null || run.compareTo(view().runOf(address).orElseThrow()) > 0;
@@ -176,13 +176,18 @@ final class Seat {
         learn(saved.shown());
         own = view().runOf(address).orElseThrow();
         trust = ofDisk;
-        aliveAt = now;
+        setTime(now);
         lastBreak = saved.unbrokenSince() > 0 ? Break.of(saved.unbrokenSince(), 0) : null;
         founding = Math.min(0, saved.unbrokenSince());
         doubts.onLearnt(saved.shown(), view(), lastBreak != null);
         caughtUp = serving = true;
         saveCheckpoint();
         return true;
+    }
+
+    private void setTime(long now) {
+        aliveAt = now;
+        farewells.onTime(now);
     }
 
     /** Before anyone else can act on the change. */
@@ -228,13 +233,13 @@ final class Seat {
     }
 
     synchronized void onTime(long now) throws IOException {
-        aliveAt = now;
+        setTime(now);
         if (lastBreak != null) lastBreak.onTime(now);
         saveCheckpoint();
         if (run().isEmpty()) farewells.onOusted(view(), now);
     }
 
-    synchronized void onServedClient(View view) {
+    synchronized void onServedClient(View view) throws IOException {
         farewells.onServedClient(view);
     }
 

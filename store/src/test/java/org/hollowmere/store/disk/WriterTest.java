@@ -1,5 +1,7 @@
 package org.hollowmere.store.disk;
 
+import org.hollowmere.node.store.PrivateFiles;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -116,10 +118,53 @@ class WriterTest {
                 .isEqualTo(1L);
     }
 
+    @Test
+    void norDoesOneWithTheSameRowsAndFewerChunks(@TempDir Path copy) throws Exception {
+        Fingerprint left = leaveADiskWithChunks(copy);
+
+        assertThat(firstFingerprintIn(folder)).isEqualTo(left);
+        assertThat(firstFingerprintIn(copy)).isNotEqualTo(left);
+    }
+
+    @Test
+    void norTheSameDatabaseWithoutItsChunks(@TempDir Path copy) throws Exception {
+        Fingerprint left = leaveADiskWithChunks(copy);
+        PrivateFiles.deleteTree(folder.resolve("chunks"));
+
+        assertThat(firstFingerprintIn(folder)).isNotEqualTo(left);
+    }
+
+    @Test
+    void aKillBetweenAChunkAndItsCommitLeavesTheSameDisk(@TempDir Path copy) throws Exception {
+        var _ = leaveADiskWithChunks(copy);
+        Fingerprint before = firstFingerprintIn(copy);
+        Path chunks = Path.of("chunks", Encoding.hex(SampleRecords.id(1)));
+        Files.copy(folder.resolve(chunks), copy.resolve(chunks));
+
+        assertThat(firstFingerprintIn(copy)).isEqualTo(before);
+    }
+
+    /** The copy is from before the first chunk. Returns the disk's last fingerprint. */
+    private Fingerprint leaveADiskWithChunks(Path copy) throws IOException {
+        var ofDisk = new AtomicReference<Fingerprint>();
+        try (var disk = new SampleDisk(folder, SampleDisk.GROUP, new SampleRecords())) {
+            disk.shelf.setWitness((_, after) -> ofDisk.set(after));
+            disk.add(SampleRecords.withChunks(1, 3), SampleRecords.withChunks(2, 1));
+            Files.copy(Shelf.fileIn(folder), Shelf.fileIn(copy));
+            for (int index = 0; index < 2; index++) disk.addChunk(1, index);
+            disk.addChunk(2, 0);
+            disk.add(SampleRecords.tombstone(2));
+        }
+        try (var disk = SampleDisk.open(copy)) {
+            disk.add(SampleRecords.tombstone(2));
+        }
+        return Objects.requireNonNull(ofDisk.get());
+    }
+
     private static Fingerprint firstFingerprintIn(Path folder) throws IOException {
         var seen = new CopyOnWriteArrayList<Fingerprint>();
         try (var disk = new SampleDisk(folder, SampleDisk.GROUP, new SampleRecords())) {
-            disk.shelf.setWitness((_, after) -> seen.add(after));
+            disk.shelf.setWitness((before, _) -> seen.add(before));
             disk.shelf.open(true);
         }
         return seen.getFirst();

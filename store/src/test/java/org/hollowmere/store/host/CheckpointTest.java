@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 
 class CheckpointTest {
     private static final long NOW = 1_000_000;
-    private static final Fingerprint OLD = new Fingerprint(1, 1, 1, true);
-    private static final Fingerprint NEW = new Fingerprint(2, 3, 4, true);
+    private static final Fingerprint OLD = new Fingerprint(1, 1, 1, 0, true);
+    private static final Fingerprint NEW = new Fingerprint(2, 3, 4, 0, true);
 
     private final FakeBootMemory memory = new FakeBootMemory();
     private final View view = SeatKey.found(

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whom a host copies from, and against whom its lack of an overdue record counts. */
 class SeatTest {
-    private static final Fingerprint DISK = new Fingerprint(1, 1, 1, true);
+    private static final Fingerprint DISK = new Fingerprint(1, 1, 1, 0, true);
 
     private final FakeBootMemory memory = new FakeBootMemory();
     private final Seed root = new Seed(new byte[Seed.SIZE]);
@@ -140,6 +140,21 @@ class SeatTest {
         ousted.learn(all.with(List.of(ousted.run().orElseThrow().next(key.seed(), 1500))));
 
         assertThat(open(key, key.view()).mayResume(1000, Trust.USED)).isFalse();
+    }
+
+    @Test
+    void aRestartedHostWhoseOwnLastRunStillHasTheSeatBidsNoFarewell() throws Exception {
+        SeatKey key = keys.getFirst();
+        Seat first = serving(key, Standing.State.SERVING, 1000);
+        first.onTime(1_000_000);
+        first.onServedClient(first.view());
+        Seat restarted = open(key, key.view());
+        for (int seat = 1; seat < 3; seat++)
+            restarted.learn(all.with(List.of(all.runs().get(seat).next(keys.get(seat).seed(), 1_001_000))));
+
+        restarted.onTime(1_002_000);
+
+        assertThat(restarted.farewellFor(keys.getLast().address())).isEmpty();
     }
 
     /** An old folder replaces it as seized, and then replaces that successor before any host has heard. */
