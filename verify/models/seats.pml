@@ -103,6 +103,28 @@ byte breakAt[MACHINES], replyBreakAt[MACHINES], doubted[MACHINES];
 #define NAMED(m, s) VIEW(m, s)
 #define WITH_GOSSIP(statement) skip
 #endif
+
+/* A host that has caught up in its present view is whole. One that has not caught up may be the arbiter of such a seat, from 1. */
+#ifdef ARBITERS
+bool whole[MACHINES];
+byte primary[MACHINES];
+#define ANSWERS(m) (SERVES(m) || primary[m] > 0)
+#ifdef ARBITERS_MATCH
+#define SHOWN(m, s) NAMED(m, s)
+#else
+#define SHOWN(m, s) (primary[m] > 0 && (s) != seat[m] && (s) + 1 != primary[m] -> 255 : NAMED(m, s))
+#endif
+#ifdef ANY_PRIMARY
+#define MAY_BE_PRIMARY(m) SERVES(m)
+#else
+#define MAY_BE_PRIMARY(m) (SERVES(m) && whole[m])
+#endif
+#define WITH_ARBITERS(statement) statement
+#else
+#define ANSWERS(m) SERVES(m)
+#define SHOWN(m, s) NAMED(m, s)
+#define WITH_ARBITERS(statement) skip
+#endif
 #ifdef NO_DOUBT
 #define DOUBTS(m, s, r) false
 #else
@@ -131,6 +153,7 @@ inline forget(m) {
 inline learn(m, s, r) {
     if
     :: r > VIEW(m, s) -> VIEW(m, s) = r; lastRound[m] = false; heard[m] = 0; served[m] = 0; unsure[m] = false;
+        WITH_ARBITERS(whole[m] = false; primary[m] = 0);
         WITH_GOSSIP(doubted[m] = doubted[m] & ~(1 << s) | DOUBTS(m, s, r) << s; breakAt[m] = caughtUp[m] * breakAt[m])
     :: else
     fi
@@ -170,6 +193,7 @@ inline start(m, key) {
     learn(m, seat[m], own[m]);
     lastRound[m] = false; heard[m] = 0; served[m] = 0; unsure[m] = false; broken[m] = false;
     WITH_GOSSIP(breakAt[m] = 0; doubted[m] = 0);
+    WITH_ARBITERS(whole[m] = false; primary[m] = 0);
     forget(m);
 #ifdef TRUST_DISK
     caughtUp[m] = donor[m];
@@ -251,12 +275,13 @@ inline copy(m) {
         broken[m] = unsure[m] && offered; /* A break from before the record says nothing of it. */
 #endif
         caughtUp[m] = true; donor[m] = true; lastRound[m] = false; heard[m] = 0; served[m] = 0; unsure[m] = false;
+        WITH_ARBITERS(whole[m] = true; primary[m] = 0);
         old[m] = false; blank[m] = false
     :: else
     fi
 }
 
-#define MATCHES(m) (firstView[first] == NAMED(m, first) && firstView[seat[m]] == own[m])
+#define MATCHES(m) (firstView[first] == SHOWN(m, first) && firstView[seat[m]] == own[m])
 #ifdef ANY_RECEIPTS
 #define RECEIPTS_MATCH(m) true
 #else
@@ -281,7 +306,7 @@ inline copy(m) {
 
 inline hold(m) {
     first = seat[m];
-    firstView[0] = NAMED(m, 0); firstView[1] = NAMED(m, 1); firstView[2] = NAMED(m, 2)
+    firstView[0] = SHOWN(m, 0); firstView[1] = SHOWN(m, 1); firstView[2] = SHOWN(m, 2)
 }
 
 inline drop() {
@@ -376,6 +401,14 @@ inline gossips(m, d) {
     d_step { EXISTS(m) && EXISTS(d) && seat[d] != seat[m] && KEY(own[d]) == KEY(VIEW(m, seat[d])) -> tell(m, d) }
 }
 
+#ifdef ARBITERS
+inline offers(m, d) {
+    d_step { EXISTS(m) && EXISTS(d) && seat[d] != seat[m] && !caughtUp[m] && donor[m] && !OUSTED(m) && MAY_BE_PRIMARY(d) &&
+        VIEW(m, 0) == VIEW(d, 0) && VIEW(m, 1) == VIEW(d, 1) && VIEW(m, 2) == VIEW(d, 2) ->
+        primary[m] = seat[d] + 1 }
+}
+#endif
+
 proctype host(byte m) provided (GOES_ON) {
 end:
     do
@@ -385,6 +418,13 @@ end:
     :: asks(m, 3)
     :: asks(m, MACHINES - 1)
     :: d_step { replyFrom[m] != NONE -> copy(m) }
+#ifdef ARBITERS
+    :: offers(m, 0)
+    :: offers(m, 1)
+    :: offers(m, 2)
+    :: offers(m, 3)
+    :: offers(m, MACHINES - 1)
+#endif
 #ifdef GOSSIP
     :: gossips(m, 0)
     :: gossips(m, 1)
@@ -409,7 +449,7 @@ end:
     :: d_step { EXISTS(m) && MAY_ARRIVE(seat[m]) -> arrive(seat[m], KEY(own[m]), true) } /* from a backup. */
 #endif
 
-    :: d_step { EXISTS(m) && SERVES(m) && !confirmed && first == NONE ->
+    :: d_step { EXISTS(m) && ANSWERS(m) && !confirmed && first == NONE ->
         has[m] = true; offered = true;
 #ifdef ONE_RECEIPT
         confirmed = true
@@ -417,14 +457,14 @@ end:
         hold(m)
 #endif
         }
-    :: d_step { EXISTS(m) && SERVES(m) && !confirmed && first != NONE && first != seat[m] && RECEIPTS_MATCH(m) ->
+    :: d_step { EXISTS(m) && ANSWERS(m) && !confirmed && first != NONE && first != seat[m] && RECEIPTS_MATCH(m) ->
         split = IS_SPLIT(m); has[m] = true; confirmed = true; drop() }
-    :: d_step { EXISTS(m) && SERVES(m) && confirmed && first == NONE && !has[m] ->
+    :: d_step { EXISTS(m) && ANSWERS(m) && confirmed && first == NONE && !has[m] ->
 #ifdef ONE_ANSWER
         judge(broken[m]);
 #endif
         hold(m); firstBroken = broken[m] }
-    :: d_step { EXISTS(m) && SERVES(m) && confirmed && first != NONE && first != seat[m] && ANSWERS_MATCH(m) && !has[m] ->
+    :: d_step { EXISTS(m) && ANSWERS(m) && confirmed && first != NONE && first != seat[m] && ANSWERS_MATCH(m) && !has[m] ->
         split = IS_SPLIT(m); judge(firstBroken || broken[m]); over = true }
 
 #ifdef RESUME_OLD

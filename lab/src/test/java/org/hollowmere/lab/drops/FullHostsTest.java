@@ -95,14 +95,29 @@ class FullHostsTest {
 
     /** Hosts of b664abbb took such mail too. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/full-hosts-never-open-again.md", withExceptions = AssertionError.class)
     void hostsOpenAgainThoughOneHasMoreMailThanTheOthersHaveRoomFor() throws Exception {
         tell(List.of(26L, 30L, 80L), () -> {
-            store(1, 500_000);
-            world.hosts.subList(0, 2).forEach(it -> it.machine.kill());
-            for (int more = 0; more < 60; more++) store(1, 500_000);
+            overfillTheLargest();
 
             restartAllAndAwaitTwo();
+            assertThat(world.hosts).filteredOn(World.Host::serves).hasSize(1);
+
+            assertThat(readAndAcknowledge()).isEqualTo(61);
+            world.awaitAllServing();
+        });
+    }
+
+    /** The largest host has then caught up before the others' runs began. */
+    @Test
+    void alsoIfOnlyTheSmallerOnesRestart() throws Exception {
+        tell(List.of(26L, 26L, 80L), () -> {
+            overfillTheLargest();
+
+            world.hosts.forEach(World.Host::start);
+            awaitTwo();
+
+            assertThat(readAndAcknowledge()).isEqualTo(61);
+            world.awaitAllServing();
         });
     }
 
@@ -172,9 +187,17 @@ class FullHostsTest {
     private void restartAllAndAwaitTwo() throws Exception {
         world.hosts.forEach(it -> it.machine.kill());
         world.hosts.forEach(World.Host::start);
-        world.await(
-                "two hosts",
-                () -> world.hosts.stream().filter(World.Host::serves).count() > 1);
+        awaitTwo();
+    }
+
+    private void awaitTwo() throws Exception {
+        world.await("two hosts", () -> world.hosts.stream().filter(World.Host::servesClients).count() > 1);
+    }
+
+    private void overfillTheLargest() {
+        store(1, 500_000);
+        world.hosts.subList(0, 2).forEach(it -> it.machine.kill());
+        for (int more = 0; more < 60; more++) store(1, 500_000);
     }
 
     private int fill(int batch, int bytes) {

@@ -90,6 +90,10 @@ final class World {
             return running != null && machine.isRunning() && running.standing().state() == Standing.State.SERVING;
         }
 
+        boolean servesClients() {
+            return running != null && machine.isRunning() && running.standingForClients().state() == Standing.State.SERVING;
+        }
+
         void compareAgain() {
             if (running != null && machine.isRunning()) running.compareAgain();
         }

@@ -47,6 +47,7 @@ final class HostMachine {
     int cut;
 
     boolean hasBootMemory;
+    boolean isCramped;
 
     long quota = 1L << 30;
 
@@ -74,6 +75,14 @@ final class HostMachine {
 
     boolean serves() {
         return standing().filter(it -> it.state() == Standing.State.SERVING).isPresent();
+    }
+
+    /** What it tells clients, if that is that it serves. */
+    Optional<Standing> servingClients() {
+        return Optional.ofNullable(host)
+                .filter(_ -> machine.isRunning())
+                .map(StoreHost::standingForClients)
+                .filter(it -> it.state() == Standing.State.SERVING);
     }
 
     /** As its router would say. */
@@ -155,6 +164,16 @@ final class HostMachine {
 
     /** Keeps {@link #versions}, so that the judge need not use the disk, where a crash may be waiting. */
     private final class Mirror extends SampleRecords {
+        @Override
+        public boolean allowsArbiters() {
+            return true;
+        }
+
+        @Override
+        public long leavesFree(Entry entry) {
+            return isCramped && entry.version() == 0 && entry.id().revealPrefix() % 2 == 0 ? Long.MAX_VALUE / 2 : 0;
+        }
+
         @Override
         public void onOpened(Holdings holdings) throws IOException {
             versions.clear();

@@ -53,6 +53,7 @@ final class Judge {
     static final String SPLIT_TOLD = "records of a split group since which a read told of a break";
     static final String SPLIT_UNTOLD = "records of a split group since which a read told of no break";
     static final String SPLIT_LACKED = "records of a split group that a read lacked";
+    static final String WITH_ARBITER = "pairs that were checked with an arbiter in them";
     static final String RETIRED_TWINS = "ousted twins that were switched off";
 
     private static final RecordId FLOOR = SampleRecords.floor(0).id();
@@ -141,7 +142,7 @@ final class Judge {
                 if (a.seat == b.seat) continue;
                 if (isOld(a) && (isOld(b) || b.blank)) doubleFaultAt = scheduler.now();
                 hadOverlap |= !a.serves() && !b.serves();
-                if (a.seat < b.seat && a.isHonest() && b.isHonest() && a.serves() && b.serves()) checkPair(a, b);
+                if (a.seat < b.seat && a.isHonest() && b.isHonest()) checkPair(a, b);
             }
         }
     }
@@ -188,9 +189,10 @@ final class Judge {
     private void checkPair(HostMachine a, HostMachine b) {
         var standings = new LinkedHashMap<Address, Standing>();
         for (HostMachine each : List.of(a, b))
-            standings.put(each.key.address(), each.standing().orElseThrow());
+            each.servingClients().ifPresent(it -> standings.put(each.key.address(), it));
         var quorum = new Quorum(standings, Map.of());
         if (!quorum.assurance().isAtLeast(Assurance.CONFIRMED) || isSplit(quorum)) return;
+        if (!a.serves() || !b.serves()) log.count(WITH_ARBITER);
         for (Confirmed each : confirmed) {
             if (each.honest)
                 check(

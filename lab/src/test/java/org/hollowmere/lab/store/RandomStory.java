@@ -33,6 +33,18 @@ final class RandomStory {
                 .toList();
     }
 
+    /** Two hosts have no room for what the third takes. In half of the stories they have confirmed records that it lacks. */
+    static List<Step> drawWithCrampedHosts(long seed) {
+        var steps = new ArrayList<Step>();
+        if (seed % 2 == 0) steps.addAll(List.of(new Step.CutHost(2, ~0), new Step.CutClient(0, 0b100)));
+        steps.addAll(List.of(new Step.Write(0, 2), new Step.Wait(30_000), new Step.Cramp(0), new Step.Cramp(1)));
+        steps.addAll(List.of(new Step.Write(1, 2), new Step.Wait(30_000)));
+        for (int machine = 0; machine < 2; machine++) steps.add(new Step.Stop(machine, Step.Disk.POWER_CUT));
+        steps.addAll(List.of(new Step.Heal(), new Step.Wait(seed % 3 == 0 ? 1_000 : 60_000)));
+        steps.addAll(draw(seed));
+        return steps;
+    }
+
     private List<Step> steps() {
         List<Supplier<List<Step>>> faults =
                 new ArrayList<>(List.of(() -> restart(Step.Disk.OLD), this::cutHost, this::cutClient));

@@ -33,6 +33,9 @@ sealed interface Step {
     /** Wherever it stands, the story's machines keep a memory from one process to the next, unless they lose power. */
     record HaveBootMemory() implements Step {}
 
+    /** Until the faults end, its host has no room for records with even numbers, but takes the others. */
+    record Cramp(int machine) implements Step {}
+
     record Start(int machine) implements Step {}
 
     /** The machine loses power between two disk operations. */

@@ -65,6 +65,7 @@ class StoreSearchTest {
         return switch (System.getProperty("stories", "")) {
             case "retired-twins" -> RandomStory.drawWithTwinsRetired(seed);
             case "boot-memory" -> RandomStory.drawWithBootMemory(seed);
+            case "cramped" -> RandomStory.drawWithCrampedHosts(seed);
             default -> RandomStory.draw(seed);
         };
     }
@@ -80,6 +81,17 @@ class StoreSearchTest {
         assertThat(EnumSet.complementOf(EnumSet.of(Judge.Rule.RUNS, Judge.Rule.WARNED, Judge.Rule.HANDED_OVER)))
                 .map(Judge.Rule::name)
                 .isSubsetOf(checked);
+    }
+
+    @Test
+    void norDoStoriesInWhichTwoHostsLackTheRoomToCatchUp() throws Exception {
+        var checked = new HashSet<String>();
+        for (int i = 1; i <= 40; i++) {
+            Log log = StoryRun.run(Seeds.of(i), RandomStory.drawWithCrampedHosts(Seeds.of(i)));
+            assertThat(log.findings()).as("seed " + Seeds.of(i)).isEmpty();
+            checked.addAll(log.counts().keySet());
+        }
+        assertThat(checked).contains(Judge.WITH_ARBITER);
     }
 
     /** Drawn stories hardly ever come to this, and without it nothing shows that two answers must name each other's runs. */

@@ -190,6 +190,7 @@ final class StoryRun {
             }
             case Step.Wait(int millis) -> await(Duration.ofMillis(millis), () -> false);
             case Step.HaveBootMemory() -> {}
+            case Step.Cramp(int machine) -> host(machine).isCramped = true;
             case Step.Heal() -> heal();
             case Step.RetireTwins() -> retireTwins();
         }
@@ -294,6 +295,7 @@ final class StoryRun {
         heal();
         List<HostMachine> holders = holders();
         for (HostMachine host : hosts) {
+            host.isCramped = false;
             host.machine.setNetworkTimeError(Duration.ZERO);
             host.machine.setWallClockError(Duration.ZERO);
             if (!holders.contains(host)) host.machine.kill();

@@ -204,6 +204,12 @@ public final class MailPolicy implements Policy {
         return Optional.of(Selection.of(List.of(DropFormat.REGISTRATION), List.of()));
     }
 
+    /** Only a reader can free room, so hosts that stayed closed for the lack of it would never open again. */
+    @Override
+    public boolean allowsArbiters() {
+        return true;
+    }
+
     /** A reader begins by listing a month of facts. */
     @Override
     public int linesPerPage() {

@@ -192,6 +192,14 @@ public interface Policy extends Format {
         return 0;
     }
 
+    /**
+     * Whether a host that has no room to catch up may answer clients as an arbiter. They must then conclude nothing from one
+     * serving host alone, and there must be no {@link #revivableKinds}.
+     */
+    default boolean allowsArbiters() {
+        return false;
+    }
+
     /** What is left free, so that records can still be erased. */
     default long diskReserve() {
         return 8 << 20;

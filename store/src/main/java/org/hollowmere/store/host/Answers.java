@@ -1,5 +1,6 @@
 package org.hollowmere.store.host;
 
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,7 +61,9 @@ final class Answers {
             Request.Envelope envelope =
                     Request.Envelope.parse(bytes, parts.seat().view());
             parts.seat().learn(envelope.view());
-            Standing before = host.standing();
+            boolean isOperators = envelope.request() instanceof Request.GetStatus || envelope.request() instanceof Request.Open;
+            Supplier<Standing> standing = isOperators ? host::standing : () -> host.standingFor(caller);
+            Standing before = standing.get();
             Request request = envelope.request() instanceof Request.Watch asked
                     ? asked.notBefore(server.cursor().get())
                     : envelope.request();
@@ -71,7 +74,7 @@ final class Answers {
                     reads.awaitNewer(watch.selection(), watch.after(), policy)
                             .ifPresent(until -> server.hold(until, Duration.ofSeconds(watch.seconds())));
             }
-            Standing after = host.standingFor(caller);
+            Standing after = standing.get();
             boolean isSameRun =
                     before.view().runOf(host.address()).equals(after.view().runOf(host.address()));
             if (!isSameRun || before.state() != after.state()) return declined(Refusal.Reason.CATCHING_UP);
@@ -168,6 +171,8 @@ final class Answers {
                 parts.seat().onHeard(caller, theirs);
                 yield new Response.BreakAge(parts.seat().breakAgeMillis());
             }
+            case Request.OfferArbiter(Standing theirs) ->
+                isPeer && policy.allowsArbiters() && parts.seat().onArbiterOffered(caller, theirs) ? new Response.Done() : notAllowed;
             case Request.TakeFarewell(Farewell farewell) -> {
                 parts.seat().onFarewell(farewell, parts.network().now());
                 yield new Response.Done();

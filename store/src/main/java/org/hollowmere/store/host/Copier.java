@@ -187,6 +187,7 @@ final class Copier implements AutoCloseable {
                     pause = timeouts.retry();
                 } catch (IOException e) {
                     LOG.debug("Cannot copy between hosts: {}", e.getMessage());
+                    if (peer.lacksRoom() && host.policy.allowsArbiters()) offerArbiter();
                     Platform.current().sleep(timeouts.retry());
                     // A former holder may come back from a backup at any time, and must then learn that it was
                     // replaced.
@@ -199,6 +200,18 @@ final class Copier implements AutoCloseable {
             }
         } catch (InterruptedException _) {
             // The process is ending.
+        }
+    }
+
+    private void offerArbiter() {
+        Standing own = host.seat.standing(false, 0);
+        if (run.isEmpty() || own.state() != Standing.State.CATCHING_UP) return;
+
+        try {
+            HostChannel.Answer answer = peer.send(new Request.OfferArbiter(own)).await(timeouts.response());
+            host.seat.onOfferAnswered(run.get(), address, answer.standing(), answer.response() instanceof Response.Done);
+        } catch (IOException _) {
+            // It offers again after the next pass.
         }
     }
 

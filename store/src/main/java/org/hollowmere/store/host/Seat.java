@@ -73,6 +73,7 @@ final class Seat {
     private final Map<Address, Break> donorsBreaks = new HashMap<>();
 
     private Doubts doubts = new Doubts();
+    private Arbitration arbitration;
     private final Farewells farewells;
 
     /** The operator has said, during this run, that the group is new. No donor's word can then put a break before it. */
@@ -89,6 +90,7 @@ final class Seat {
         address = key.address();
         farewells = new Farewells(key, checkpoint);
         round = new Round(views.view(), false);
+        arbitration = new Arbitration(views.view());
     }
 
     synchronized View view() {
@@ -111,6 +113,7 @@ final class Seat {
         }
         doubts.onLearnt(before, view(), lastBreak != null);
         round = new Round(view(), false);
+        arbitration = new Arbitration(view());
         onChange.run();
         saveCheckpoint();
     }
@@ -122,8 +125,30 @@ final class Seat {
         if (standing.state() == Standing.State.SERVING)
             views.meet(view().runOf(peer).stream().toList());
         doubts.onHeard(run, view(), peer, standing);
+        arbitration.onHeard(peer, standing, false);
         saveCheckpoint();
-        if (!serving || !doubts.needNewRun(run)) return;
+        if (serving && doubts.needNewRun(run)) endRun();
+    }
+
+    /** That host has no room to catch up from this one. Returns whether it may be this one's arbiter. That may end its run too. */
+    synchronized boolean onArbiterOffered(Address peer, Standing standing) throws IOException {
+        arbitration.onHeard(peer, standing, true);
+        if (!serving || run().isEmpty()) return false;
+
+        if (arbitration.needsNewRun()) endRun();
+        return arbitration.isPrimary();
+    }
+
+    synchronized void onOfferAnswered(Run during, Address donor, Standing standing, boolean isAccepted) {
+        if (during.equals(own) && !serving) arbitration.onAnswer(donor, standing, isAccepted);
+    }
+
+    /** The same as that, unless it is an arbiter. */
+    synchronized Standing shownToClients(Standing own) {
+        return arbitration.shown(address, own).orElse(own);
+    }
+
+    private void endRun() throws IOException {
         stop();
         checkpoint.clear();
         onChange.run();
@@ -206,6 +231,7 @@ final class Seat {
         donorsBreaks.clear();
         foundedIn = null;
         doubts = new Doubts();
+        arbitration = new Arbitration(view());
         round = new Round(view(), false);
     }
 
@@ -364,6 +390,7 @@ final class Seat {
         trust = Trust.USED;
         views.meet(view().runs());
         serving = true;
+        arbitration.onCaughtUp();
         gone = List.of();
         saveCheckpoint();
         return true;

@@ -102,6 +102,9 @@ public sealed interface Request {
     /** For the group's hosts: the caller begins a round of catching up from this one. */
     record Join(Standing standing) implements Request {}
 
+    /** For the group's hosts: the caller has no room to catch up from this one, and could be its arbiter. */
+    record OfferArbiter(Standing standing) implements Request {}
+
     /** From an ousted host, or from one that passes it on. */
     record TakeFarewell(Farewell farewell) implements Request {}
 
@@ -146,6 +149,7 @@ public sealed interface Request {
             case 16 -> new TakeFarewell(Farewell.read(in));
             case 17 -> new TakeRecords(Encoding.list(in, Entry.MAX_BATCH, _ -> Encoding.longBlob(in, Entry.MAX_BYTES)));
             case 18 -> new TakeChunk(RecordId.read(in), Encoding.number(in), Encoding.number(in), in.rest());
+            case 19 -> new OfferArbiter(Standing.read(in, known));
             default -> throw new Malformed("unknown request");
         };
     }
@@ -191,6 +195,7 @@ public sealed interface Request {
             }
             case FindGone(List<Range.Key> keys) -> Encoding.writeList(out.u8(13), keys, Range.Key::write);
             case Join(Standing standing) -> standing.write(out.u8(15));
+            case OfferArbiter(Standing standing) -> standing.write(out.u8(19));
             case TakeFarewell(Farewell farewell) -> farewell.write(out.u8(16));
             case TakeRecords(List<byte[]> records) ->
                 Encoding.writeList(out.u8(17), records, (bytes, _) -> Encoding.writeLongBlob(out, bytes));
