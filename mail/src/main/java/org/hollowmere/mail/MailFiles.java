@@ -1,14 +1,11 @@
 package org.hollowmere.mail;
 
-import org.hollowmere.store.platform.Platform;
-import org.hollowmere.store.wire.Suite;
-import java.util.HexFormat;
-import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,13 +24,16 @@ import org.hollowmere.mail.facts.StorageFailure.Kind;
 import org.hollowmere.mail.file.FileConverter;
 import org.hollowmere.mail.file.OneCopyStorage;
 import org.hollowmere.mail.file.ScratchSpace;
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import org.hollowmere.mail.file.SpoolingStorage;
 import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.Move;
 import org.hollowmere.mail.hosts.Token;
 import org.hollowmere.node.store.DataDirectory;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.wire.Suite;
 import org.hollowmere.text.Problem;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -144,7 +144,8 @@ final class MailFiles {
     private static void salvageSpoolIfDamaged(Path file, Memories memories) throws StorageFailure {
         Path spool = SpoolingStorage.spoolOf(file);
         try {
-            if (Files.exists(spool)) SpoolingStorage.openSpool(file, 0, memories).close();
+            if (Files.exists(spool))
+                SpoolingStorage.openSpool(file, 0, memories).close();
         } catch (StorageFailure e) {
             if (!OneCopyStorage.offersSalvage(e)) throw e;
             OneCopyStorage.salvage(spool);
@@ -153,8 +154,14 @@ final class MailFiles {
 
     /** Other users can list the folder's name, and must learn nothing from it. */
     private Memories memoriesOf(Plan plan) throws Problem {
-        byte[] path = directory.mailFile(plan.name()).toAbsolutePath().normalize().toString().getBytes(StandardCharsets.UTF_8);
-        String folder = "hollowmere-" + HexFormat.of().formatHex(Suite.derive(plan.keys().reveal(), "mail memory", path), 0, 16);
+        byte[] path = directory
+                .mailFile(plan.name())
+                .toAbsolutePath()
+                .normalize()
+                .toString()
+                .getBytes(StandardCharsets.UTF_8);
+        String folder = "hollowmere-"
+                + HexFormat.of().formatHex(Suite.derive(plan.keys().reveal(), "mail memory", path), 0, 16);
         Path spool = SpoolingStorage.spoolOf(directory.mailFile(plan.name()));
         return file -> Platform.current().bootMemory(folder, file.equals(spool) ? "1" : "0");
     }
@@ -170,7 +177,8 @@ final class MailFiles {
         }
         if (Files.exists(file)) hadAFile.add(name);
         converter.convertFile(file);
-        OneCopyStorage storage = OneCopyStorage.open(file, quotaBytes, isLost, indexSpaceBeside(name), memoriesOf(plan));
+        OneCopyStorage storage =
+                OneCopyStorage.open(file, quotaBytes, isLost, indexSpaceBeside(name), memoriesOf(plan));
         hadAFile.add(name);
         try {
             if (Files.notExists(directory.hostsFile(name))) directory.markMailbox(name, true);

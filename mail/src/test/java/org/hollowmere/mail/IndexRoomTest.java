@@ -1,6 +1,5 @@
 package org.hollowmere.mail;
 
-import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.hollowmere.mail.box.MailStore.Verdict.SAFE;
@@ -23,6 +22,7 @@ import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.file.OneCopyStorage;
 import org.hollowmere.mail.file.ScratchSpace;
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -175,7 +175,8 @@ class IndexRoomTest {
 
     private MailStore open(ScratchSpace space) throws StorageFailure {
         return new MailStore(
-                new FileMail(OneCopyStorage.open(file, 1024 * MIB, false, space, Memories.NONE), new NothingOld()), space::newRows);
+                new FileMail(OneCopyStorage.open(file, 1024 * MIB, false, space, Memories.NONE), new NothingOld()),
+                space::newRows);
     }
 
     private boolean storeABatch(MailStore store) {

@@ -1,8 +1,5 @@
 package org.hollowmere.mail;
 
-import org.hollowmere.mail.file.ScratchSpace;
-import org.hollowmere.store.FakeBootMemory;
-import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hollowmere.mail.box.MailStore.Verdict.SAFE;
@@ -18,6 +15,9 @@ import org.hollowmere.mail.box.Continuity;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.file.OneCopyStorage;
+import org.hollowmere.mail.file.ScratchSpace;
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
+import org.hollowmere.store.FakeBootMemory;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.testing.Tools;
 import org.junit.jupiter.api.BeforeEach;

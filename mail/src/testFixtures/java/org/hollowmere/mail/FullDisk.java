@@ -1,6 +1,5 @@
 package org.hollowmere.mail;
 
-import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.hollowmere.mail.file.OneCopyStorage;
 import org.hollowmere.mail.file.ScratchSpace;
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import org.hollowmere.store.platform.Disk;
 import org.hollowmere.store.platform.Platform;
 
@@ -43,7 +43,8 @@ final class FullDisk {
                 (_, result) -> result instanceof Connection it ? limit(it) : result);
         Platform faulty =
                 around(Platform.class, real, (_, _) -> {}, (_, result) -> result instanceof Disk ? disk : result);
-        return ScopedValue.where(Platform.SIMULATED, faulty).call(() -> OneCopyStorage.open(file, quota, false, index, Memories.NONE));
+        return ScopedValue.where(Platform.SIMULATED, faulty)
+                .call(() -> OneCopyStorage.open(file, quota, false, index, Memories.NONE));
     }
 
     private Connection limit(Connection connection) {

@@ -191,7 +191,9 @@ class FullHostsTest {
     }
 
     private void awaitTwo() throws Exception {
-        world.await("two hosts", () -> world.hosts.stream().filter(World.Host::servesClients).count() > 1);
+        world.await(
+                "two hosts",
+                () -> world.hosts.stream().filter(World.Host::servesClients).count() > 1);
     }
 
     private void overfillTheLargest() {

@@ -195,6 +195,14 @@ class MailSearchTest {
                 world -> assertThat(storyOf(world, "full").hostile().tell()).isPositive());
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {9002224, 9003233})
+    void storiesOfLabelsThatAConnectionHadForgotten(long seed) throws Exception {
+        World.run(
+                seed,
+                world -> assertThat(storyOf(world, "small").hostile().tell()).isPositive());
+    }
+
     @Test
     void aStreamKeepsItsLabelWhileItsReaderStaysConnected() throws Exception {
         World.run(

@@ -91,7 +91,9 @@ final class World {
         }
 
         boolean servesClients() {
-            return running != null && machine.isRunning() && running.standingForClients().state() == Standing.State.SERVING;
+            return running != null
+                    && machine.isRunning()
+                    && running.standingForClients().state() == Standing.State.SERVING;
         }
 
         void compareAgain() {

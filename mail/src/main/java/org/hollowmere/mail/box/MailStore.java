@@ -186,6 +186,7 @@ public final class MailStore implements AutoCloseable {
         /** The reader has been given it, and not only this pass. It does not wait. */
         public void onShown(Shown message) {
             given.add(message.name);
+            reading.labels().onShown(message.message.stream());
         }
 
         /** Its methods that do not wait. */

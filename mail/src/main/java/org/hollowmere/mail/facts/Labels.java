@@ -1,13 +1,15 @@
 package org.hollowmere.mail.facts;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.hollowmere.store.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the labels that were last used on one connection mean, for the router's thread, which cannot wait for {@link Progress}. That
- * keeps a label to one stream.  Any thread may use it.
+ * keeps a label to one stream. Any thread may use it.
  */
 public final class Labels {
     private final int remembered = Platform.current().bound("labels", 32_768, 2);
@@ -20,18 +22,30 @@ public final class Labels {
 
     private final SequencedMap<String, Meaning> meanings = new LinkedHashMap<>();
 
+    /**
+     * Those of other connections' streams that the application has yet to be shown. None is forgotten, or the application could
+     * open that label, and take the stream for its own answer.
+     */
+    private final Map<String, Meaning> unshown = new HashMap<>();
+
     /** Any label may then be one that the connection is using, so no other connection's stream gets its own. */
     private boolean hasForgottenOwn;
 
     /** Before the connection opens a stream. False if stored mail has taken that label. */
     public synchronized boolean open(String label) {
-        Meaning meaning = meanings.get(label);
+        Meaning meaning = meaningOf(label);
         if (meaning == null) put(label, new Meaning(null, true));
         return meaning == null || meaning.isOwn;
     }
 
+    /** The application has been shown a message under that label. */
+    public synchronized void onShown(String label) {
+        Meaning meaning = unshown.remove(label);
+        if (meaning != null) put(label, meaning);
+    }
+
     synchronized @Nullable Meaning meaningOf(String label) {
-        return meanings.get(label);
+        return unshown.getOrDefault(label, meanings.get(label));
     }
 
     /**
@@ -40,12 +54,15 @@ public final class Labels {
      * @param isOnlyUser whether no other stream has lately had the label
      */
     synchronized boolean claim(String label, long stream, boolean isOwn, boolean isOnlyUser) {
-        Meaning meaning = meanings.get(label);
+        Meaning meaning = meaningOf(label);
         boolean holds = meaning == null
-                ? isOwn || (isOnlyUser && !hasForgottenOwn)
+                ? isOwn || (isOnlyUser && !hasForgottenOwn && unshown.size() < remembered)
                 : meaning.stream == null ? isOwn : meaning.stream.longValue() == stream;
-        if (holds) put(label, new Meaning(stream, isOwn));
-        return holds;
+        if (!holds) return false;
+
+        if (isOwn || meanings.containsKey(label)) put(label, new Meaning(stream, isOwn));
+        else unshown.put(label, new Meaning(stream, false));
+        return true;
     }
 
     private void put(String label, Meaning meaning) {

@@ -1,6 +1,5 @@
 package org.hollowmere.mail.file;
 
-import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +18,7 @@ import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.facts.StorageFailure.Kind;
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.store.PrivateFiles;
@@ -104,8 +104,8 @@ public final class OneCopyStorage implements Storage {
      * @param wasLost whether there ought to be one. An empty one in its place is the oldest of copies.
      * @param index mail is stored only if this holds room for reading it
      */
-    public static OneCopyStorage open(Path file, long quotaBytes, boolean wasLost, ScratchSpace index, Memories memories)
-            throws StorageFailure {
+    public static OneCopyStorage open(
+            Path file, long quotaBytes, boolean wasLost, ScratchSpace index, Memories memories) throws StorageFailure {
         return explaining(file, () -> {
             boolean isNew = Database.isAbsent(file);
             if (isNew) prepareForNewFile(file, wasLost);
@@ -117,7 +117,8 @@ public final class OneCopyStorage implements Storage {
                 storage.begin();
                 return storage;
             } catch (IOException | Malformed e) {
-                try (store; snapshots) {
+                try (store;
+                        snapshots) {
                     throw e;
                 }
             }

@@ -1,6 +1,5 @@
 package org.hollowmere.mail.file;
 
-import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.box.Turns;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.facts.StorageFailure;
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.platform.Futures;
@@ -68,7 +68,8 @@ public final class SpoolingStorage implements Storage {
     }
 
     /** Returns the file's own storage if it opens within that time, or if no spool can be had. */
-    public static Storage open(Path file, long quotaBytes, Memories memories, Duration patience, Background.Call<OneCopyStorage> opener)
+    public static Storage open(
+            Path file, long quotaBytes, Memories memories, Duration patience, Background.Call<OneCopyStorage> opener)
             throws StorageFailure {
         CompletableFuture<OneCopyStorage> opening = Background.start(opener);
         try {
@@ -83,7 +84,8 @@ public final class SpoolingStorage implements Storage {
     }
 
     /** Adds what an earlier run has left in a spool. If that fails, it closes the storage. */
-    public static OneCopyStorage withLeftSpool(Path file, Memories memories, OneCopyStorage opened) throws StorageFailure {
+    public static OneCopyStorage withLeftSpool(Path file, Memories memories, OneCopyStorage opened)
+            throws StorageFailure {
         try {
             if (Files.exists(spoolOf(file)) || OneCopyStorage.isExpected(spoolOf(file), memories))
                 takeIn(opened, openSpool(file, 0, memories), ballastOf(file));

@@ -1,6 +1,5 @@
 package org.hollowmere.mail.facts;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 import static org.hollowmere.mail.facts.FakeHosts.DAY;
@@ -8,6 +7,7 @@ import static org.hollowmere.mail.facts.FakeHosts.NOBODY;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -274,6 +274,17 @@ class ReadingTest {
 
         assertThat(later.read()).containsExactly("two");
         assertThat(later.shown).map(Showing::label).containsExactly("q", "q");
+    }
+
+    @Test
+    void noConnectionCanOpenALabelUnderWhichAnothersAnswerWaitsToBeShown() throws Exception {
+        run().storeAnswer(11, "q", "to an earlier question");
+        Run later = run();
+        assertThat(later.reading.next(hosts.now)).map(Showing::label).containsExactly("q");
+
+        for (int i = 0; i < 40_000; i++) later.reading.labels().open("own " + i);
+
+        assertThat(later.reading.labels().open("q")).isFalse();
     }
 
     @Test

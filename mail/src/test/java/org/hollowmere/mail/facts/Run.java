@@ -36,6 +36,7 @@ final class Run {
     List<Showing> readPage() throws StorageFailure {
         List<Showing> page = reading.next(hosts.now);
         reading.onGiven(new ArrayDeque<>(page.stream().map(Showing::name).toList()));
+        page.forEach(it -> reading.labels().onShown(it.label().toString()));
         shown.addAll(page);
         return page;
     }

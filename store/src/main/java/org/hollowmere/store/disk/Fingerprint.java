@@ -1,10 +1,10 @@
 package org.hollowmere.store.disk;
 
-import org.hollowmere.store.record.RecordId;
 import java.io.IOException;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.record.RecordId;
 
 /**
  * Sums over a disk's rows, which tell it from any earlier copy of itself that had other records or chunks.

@@ -1,12 +1,12 @@
 package org.hollowmere.store.host;
 
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.disk.Bulk;
@@ -61,7 +61,8 @@ final class Answers {
             Request.Envelope envelope =
                     Request.Envelope.parse(bytes, parts.seat().view());
             parts.seat().learn(envelope.view());
-            boolean isOperators = envelope.request() instanceof Request.GetStatus || envelope.request() instanceof Request.Open;
+            boolean isOperators =
+                    envelope.request() instanceof Request.GetStatus || envelope.request() instanceof Request.Open;
             Supplier<Standing> standing = isOperators ? host::standing : () -> host.standingFor(caller);
             Standing before = standing.get();
             Request request = envelope.request() instanceof Request.Watch asked
@@ -172,7 +173,9 @@ final class Answers {
                 yield new Response.BreakAge(parts.seat().breakAgeMillis());
             }
             case Request.OfferArbiter(Standing theirs) ->
-                isPeer && policy.allowsArbiters() && parts.seat().onArbiterOffered(caller, theirs) ? new Response.Done() : notAllowed;
+                isPeer && policy.allowsArbiters() && parts.seat().onArbiterOffered(caller, theirs)
+                        ? new Response.Done()
+                        : notAllowed;
             case Request.TakeFarewell(Farewell farewell) -> {
                 parts.seat().onFarewell(farewell, parts.network().now());
                 yield new Response.Done();

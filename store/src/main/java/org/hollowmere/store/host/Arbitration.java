@@ -52,7 +52,9 @@ final class Arbitration {
 
     /** That donor has answered a host that lacks room. */
     void onAnswer(Address donor, Standing standing, boolean isPrimary) {
-        if (isPrimary && standing.state() == Standing.State.SERVING && standing.view().equals(view)) {
+        if (isPrimary
+                && standing.state() == Standing.State.SERVING
+                && standing.view().equals(view)) {
             primary = donor;
             primarysBreak = standing.unbrokenSince();
         } else if (donor.equals(primary)) {
@@ -65,7 +67,8 @@ final class Arbitration {
         Address partner = primary;
         if (partner == null || own.state() != Standing.State.CATCHING_UP) return Optional.empty();
 
-        View named = view.withUnstarted(run -> !run.host().equals(self) && !run.host().equals(partner));
+        View named = view.withUnstarted(
+                run -> !run.host().equals(self) && !run.host().equals(partner));
         return Optional.of(new Standing(named, Standing.State.SERVING, primarysBreak, false, false, own.percentFull()));
     }
 

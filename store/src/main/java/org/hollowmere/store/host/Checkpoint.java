@@ -48,7 +48,8 @@ final class Checkpoint implements Fingerprint.Witness, Closeable {
         try {
             var in = new WireReader(memory.read());
             Encoding.version(in, VERSION, VERSION);
-            service = Encoding.optional(in, _ -> new Service(View.read(in, known), in.i64())).orElse(null);
+            service = Encoding.optional(in, _ -> new Service(View.read(in, known), in.i64()))
+                    .orElse(null);
             before = Fingerprint.read(in);
             after = Fingerprint.read(in);
             run = in.end(new RunState(View.read(in, known), in.i64(), in.i64()));

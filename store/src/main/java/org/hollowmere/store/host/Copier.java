@@ -209,7 +209,8 @@ final class Copier implements AutoCloseable {
 
         try {
             HostChannel.Answer answer = peer.send(new Request.OfferArbiter(own)).await(timeouts.response());
-            host.seat.onOfferAnswered(run.get(), address, answer.standing(), answer.response() instanceof Response.Done);
+            host.seat.onOfferAnswered(
+                    run.get(), address, answer.standing(), answer.response() instanceof Response.Done);
         } catch (IOException _) {
             // It offers again after the next pass.
         }

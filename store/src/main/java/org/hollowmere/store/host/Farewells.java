@@ -49,7 +49,8 @@ final class Farewells {
 
         checkpoint.service().ifPresent(earlier -> {
             servedIn = earlier.view();
-            servedAt = timeAt - Duration.ofMillis(Math.max(0, now - earlier.until())).toNanos();
+            servedAt = timeAt
+                    - Duration.ofMillis(Math.max(0, now - earlier.until())).toNanos();
         });
     }
 
@@ -59,8 +60,10 @@ final class Farewells {
         servedAt = Platform.current().nanoTime();
         own = null;
         long now = time + Futures.since(timeAt).toMillis();
-        if (checkpoint.service().filter(it -> it.view().equals(view) && now <= it.until()).isEmpty())
-            checkpoint.save(new Checkpoint.Service(view, now + AHEAD.toMillis()));
+        if (checkpoint
+                .service()
+                .filter(it -> it.view().equals(view) && now <= it.until())
+                .isEmpty()) checkpoint.save(new Checkpoint.Service(view, now + AHEAD.toMillis()));
     }
 
     /** For a host that is ousted. One machine alone confirms nothing, so another seat must have had a new run too. */

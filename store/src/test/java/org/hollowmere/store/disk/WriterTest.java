@@ -1,7 +1,5 @@
 package org.hollowmere.store.disk;
 
-import org.hollowmere.node.store.PrivateFiles;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -15,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import org.hollowmere.node.store.PrivateFiles;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.SampleRecords;
 import org.hollowmere.store.group.View;

@@ -150,7 +150,8 @@ class SeatTest {
         first.onServedClient(first.view());
         Seat restarted = open(key, key.view());
         for (int seat = 1; seat < 3; seat++)
-            restarted.learn(all.with(List.of(all.runs().get(seat).next(keys.get(seat).seed(), 1_001_000))));
+            restarted.learn(
+                    all.with(List.of(all.runs().get(seat).next(keys.get(seat).seed(), 1_001_000))));
 
         restarted.onTime(1_002_000);
 
