@@ -6,7 +6,7 @@ import collections
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
-from records import EXPIRY, Id, Letter
+from records import EXPIRY, SETTLED_DAYS, Id, Letter
 from routers import Reader
 from rules import stats
 
@@ -40,12 +40,20 @@ class Judge:
         self.showings = collections.defaultdict(list)
         self.acks, self.final, self.final_seq, self.names, self.lone = set(), {}, {}, {}, set()
         self.alone = {}
+        # Of each ack beyond a stream's end, its stream and seq, and the letters that hosts had had by its reply.
+        self.beyond: dict[int, tuple[str, int, set[Id] | None]] = {}
         self.gone_past: set[tuple[Reader, str]] = set()
 
     @property
     def meant(self) -> set[Any]:
         """By the acks that were sent, and not refused."""
-        return {mail for it in self.acks for mail in it[2]}
+        covered = {
+            self.mail(stream, at)
+            for stream, seq, held in self.beyond.values()
+            for (of, at), letter in self.letter_of.items()
+            if of == stream and at <= seq and (held is None or letter.id in held)
+        }
+        return covered | {mail for it in self.acks for mail in it[2]}
 
     def check(self, holds: object, otherwise: str, subject: object) -> None:
         if not holds:
@@ -101,6 +109,10 @@ class Judge:
                 "skipped",
                 mail,
             )
+            for i in range(min(since + 1, seq)):
+                earlier = self.mail(stream, i)
+                is_owed = isinstance(earlier, str) and earlier not in had | self.meant | held
+                self.check(not is_owed or self.may_move(earlier), "overtaken", earlier)
             is_shared = letter.asker != reader.number and (self.is_reused(letter) or letter.label in reader.asked)
             self.check(not letter.label or label == letter.label or is_shared, "not under its label", mail)
         if gap:
@@ -137,6 +149,8 @@ class Judge:
 
         def on_reply(reply: str) -> None:
             self.w.log(on.number, "ack", under, seq, "is", reply)
+            if reply == "unfound":  # It may have taken effect, and must be sent again.
+                return None
             if reply != "done":
                 self.acks.remove(ack)  # It must count for nothing, now or later.
                 users = {it.stream for it in self.letters.values() if it.label == under}
@@ -149,6 +163,18 @@ class Judge:
                 # A passing ack may leave it only if it has expired, and another reader has already gone past it.
                 if place == seq or not (self.may_move(mail) and self.was_skipped(stream, place)):
                     self.final.setdefault(mail, at)
+
+        return on_reply
+
+    def on_ack_beyond(self, on: Reader, stream: str, seq: int) -> Callable[[str], None]:
+        """It may cover whatever is stored by its reply."""
+        number = self.w.tick()
+        self.beyond[number] = (stream, seq, None)
+        self.w.log(on.number, "acks beyond the end of", stream, seq)
+
+        def on_reply(_: str) -> None:
+            settled = {it for it in self.letters if it[1] <= self.w.day - SETTLED_DAYS}
+            self.beyond[number] = (stream, seq, self.w.ever_held | settled)
 
         return on_reply
 

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 import rules
 from hosts import Client, Pause, Place, Task, Unavailable
-from records import BALLOT, ERASED, FLOOR, IN, NEVER, V0, Facts, Id, Key, Letter, Store
+from records import BALLOT, ERASED, FLOOR, IN, NEVER, SETTLED_DAYS, V0, Facts, Id, Key, Letter, Store
 from rules import stats
 
 if TYPE_CHECKING:
@@ -72,11 +72,15 @@ class Reader(Client):
         """Rules 3 and 4, for a page. It has no effects. Returns (letter, skips before it, gap, verdicts) for each."""
         f, page = self.facts, []
         position, keys, taken = dict(self.next), set(self.shown_keys), set(self.taken)
+        met: list[Letter] = []
         for letter in sorted(f.letters.values(), key=lambda it: (it.by_drop ^ self.number % 2, it.id)):
             is_picked = any(top[4] == letter.id for top in f.top.values())
             if (letter.stream, letter.first) in taken or (self.w.failed_at.get(letter.id) is self and not is_picked):
                 continue
-            stream, before, gap = letter.stream, [], False
+            met.append(letter)
+            if self.waits_behind_ack(letter, position, keys, taken, overdue):
+                continue
+            stream, before, gap, acked = letter.stream, [], False, f.acked(letter.stream, letter.id[1])
             at = max(position.get(stream, 0), f.start_of(letter))
             if at < letter.first and rules.mutation != "NO_PREDECESSOR":
                 if not overdue or not f.has_expired(letter.previous, letter.by_drop):
@@ -90,11 +94,13 @@ class Reader(Client):
             here = set(keys)
             for seq, key in letter.messages():
                 top = None if rules.mutation == "NO_ADOPT" else f.top.get(key)
-                is_out = seq <= f.acked[stream] or ((stream, seq) in f.skips and rules.mutation != "SKIP_REJOINS")
+                is_out = seq <= acked or ((stream, seq) in f.skips and rules.mutation != "SKIP_REJOINS")
                 if key is None:
-                    how = None if seq <= f.acked[stream] else IN
+                    how = None if seq <= acked else IN
                 elif key in f.named or key in here:
                     how = None
+                elif top is None and not overdue and self.has_earlier_copy(letter, key, met, taken):
+                    break
                 elif top is None or top[1:4] == (IN, stream, seq):
                     how = f"key-{stream}-{seq}" if is_out else IN
                 elif top[1] == IN and top in overdue and self.will_come(top, position):
@@ -117,6 +123,32 @@ class Reader(Client):
                 if overdue or self.w.rng.random() < 0.4:
                     break
         return page
+
+    def waits_behind_ack(
+        self,
+        letter: Letter,
+        position: dict[str, int],
+        keys: set[Key],
+        taken: set[tuple[str, int]],
+        overdue: frozenset[Any],
+    ) -> bool:
+        """Rule 3. An ack may have passed a repeat whose original is unread."""
+        f = self.facts
+        for seq in range(position.get(letter.stream, 0), letter.first):
+            key = f.copies.get((letter.stream, seq))
+            if not key or (letter.stream, seq) not in f.skips or key in f.named | keys:
+                continue
+            earlier = f.letters.get(f.letter_of[letter.stream, seq])
+            if (earlier.stream, earlier.first) not in taken if earlier else not overdue:
+                return rules.mutation != "NO_WAIT_BEHIND_ACK"
+        return False
+
+    def has_earlier_copy(self, letter: Letter, key: Key, met: list[Letter], taken: set[tuple[str, int]]) -> bool:
+        """Rule 4. It has been met, and waits."""
+        return rules.mutation != "NO_WAIT_FOR_EARLIER_COPY" and any(
+            key in it.keys and it.id < letter.id and it.stream != letter.stream and (it.stream, it.first) not in taken
+            for it in met
+        )
 
     def will_come(self, pick: Any, position: dict[str, int]) -> bool:
         """Rule 4. A picked copy that only waits for other picks keeps its name, and the reader goes past its repeat."""
@@ -185,10 +217,8 @@ class Reader(Client):
                 for seq, key, how in verdicts
                 if key and how != IN and key not in self.facts.sure
             ]
-            skips = tuple(
-                before
-                + [it for it in passed if it[1] > self.facts.acked[letter.stream] and rules.mutation != "NO_SKIP"]
-            )
+            acked = self.facts.acked(letter.stream, letter.id[1])
+            skips = tuple(before + [it for it in passed if it[1] > acked and rules.mutation != "NO_SKIP"])
             if skips:
                 second["skip", *letter.id[1:], skips] = (V0, skips)
         if second:
@@ -230,7 +260,7 @@ class Reader(Client):
         self.gap.discard(letter.stream)
 
     def ack(self, label: str, seq: int, on_reply: Callable[[str], None]) -> Task[None]:
-        """Rules 5 and 7. It needs no letter, and erases nothing."""
+        """Rules 5 and 7. It erases nothing, and reaches no mail that is stored later."""
         stream = label if label.startswith("key-") else label[3:] if label.startswith("in-") else self.asked.get(label)
         if stream is None:
             is_of_all = rules.mutation == "STALE_LABEL" or (yield from self.list_at_all(("label",)))
@@ -251,8 +281,32 @@ class Reader(Client):
             yield from self.call(kinds=("letter",))
             if not any(it.stream == stream and seq in dict(it.messages()) for it in self.facts.letters.values()):
                 return on_reply("done")
-        yield from self.call(self.by_time("ack", (stream, seq, True)) | (self.by_time("done", done) if done else {}))
-        on_reply("done")
+        is_sure = yield from self.seek(stream, seq)
+        records = self.by_time("done", done) if done else {}
+        if self.knows_of(stream, seq) or rules.mutation == "ACK_REACHES_LATER_MAIL":
+            records, is_sure = records | self.by_time("ack", (stream, seq, True, NEVER)), True
+        else:
+            settled = self.w.day - SETTLED_DAYS
+            is_sure |= any(it >= seq and sent_by + SETTLED_DAYS <= settled for it, _, sent_by in self.facts.acks[stream])
+            records |= self.by_time("ack", (stream, seq, True, settled))
+            last = max([self.facts.last_stored(stream)] + [it[1] for it in self.shown if it[0] == stream])
+            records |= self.by_time("ack", (stream, last, False, NEVER)) if last >= 0 else {}
+            stats["acks of what is not found"] += 1
+        yield from self.call(records)
+        on_reply("done" if is_sure else "unfound")
+
+    def knows_of(self, stream: str, seq: int) -> bool:
+        return self.facts.has_been_stored(stream, seq) or any(it[0] == stream and it[1] >= seq for it in self.shown)
+
+    def seek(self, stream: str, seq: int) -> Task[bool]:
+        """Rule 5. False if it has not found that message, and a host is unheard."""
+        if self.knows_of(stream, seq) or rules.mutation == "ACK_DOES_NOT_SEEK":
+            return True
+        yield from self.read_facts()
+        yield from self.call(kinds=("letter",))
+        if self.knows_of(stream, seq) or rules.mutation == "UNFOUND_ON_TWO":
+            return True
+        return (yield from self.list_at_all(("letter", "pick", "ack")))
 
 
 def sweep(c: Client) -> Task[None]:
@@ -277,7 +331,7 @@ def sweep(c: Client) -> Task[None]:
     c.learn(c.by_time("done", tuple(sorted(settled & needed))))
     for letter in sorted(c.facts.letters.values()):
         if c.facts.has_only_spent_repeats(letter):
-            c.learn(c.by_time("ack", (letter.stream, letter.last, False)))
+            c.learn(c.by_time("ack", (letter.stream, letter.last, False, NEVER)))
     spent = [it for it in c.facts.letters.values() if c.facts.may_erase(it)]
     # What the erasure rests on is first put on two hosts.
     grounds = {

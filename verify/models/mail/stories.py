@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from hosts import Client, Place
 from judge import Broken
-from records import BALLOT, ERASED, IN, Key, merge
+from records import BALLOT, ERASED, IN, SETTLED_DAYS, Key, merge
 from routers import File, Reader, Writer, sweep
 from world import World
 
@@ -35,6 +35,11 @@ class Story(World):
     def without(self, *hosts: int) -> None:
         places: list[Place] = [0, "sender"]
         self.cuts = {(place, host) for place in places for host in hosts}
+
+    def meet_first(self, by_drop: bool) -> None:
+        """The next connection does. Its number decides, and the last one's leaving takes a tick."""
+        self.leave(0)
+        self.clock += (self.clock + 1 + by_drop) % 2
 
     def read(self, credit: int = 99) -> Reader:
         reader = self.connect(0)
@@ -88,7 +93,59 @@ def lone_letter_escapes_its_ack() -> None:
     first = s.read()
     s.without(0)
     s.ack_last(first, s.read())
+    s.without()
+    s.read()
+    s.day += SETTLED_DAYS
+    s.without(0)
+    s.ack_last(first, s.read())
+    s.judge.check(s.judge.final, "never confirmed", "the ack")
     s.expect(0)
+
+
+def an_ack_beyond_the_end_spares_later_mail() -> None:
+    s = Story()
+    s.post("a", None)
+    s.acknowledge_beyond(s.read(), s.streams["a"], 99)
+    s.settle()
+    s.post("a", None)
+    s.expect(1)
+
+
+def an_ack_finds_what_another_router_has_just_shown() -> None:
+    s = Story()
+    on = s.connect(1)
+    s.settle(on)
+    s.post("a", None)
+    s.acknowledge(on, first := s.read(), s.judge.showings[first][-1])
+    s.settle()
+    s.expect(0)
+
+
+def what_follows_a_resend_waits_behind_an_ack() -> None:
+    s = Story()
+    s.post("first", "k")
+    s.streams["again"] = Writer(s, 0, False)
+    s.post("again", "k")
+    s.post("again", None)
+    s.meet_first(by_drop=True)
+    first = s.read()
+    s.ack_last(first, first)
+    s.post("again", None)
+    s.meet_first(by_drop=False)
+    s.expect(2)
+
+
+def a_resend_waits_for_an_original_that_waits() -> None:
+    s = Story()
+    s.post("first", "k1")
+    s.read()
+    s.leave(0)
+    for stream, keys in (("one", ("k1", "k2")), ("other", ("k2", None))):
+        s.streams[stream] = Writer(s, 0, False)
+        s.post(stream, *keys)
+    s.meet_first(by_drop=False)
+    shown = [it[2] for it in s.judge.showings[s.read()]]
+    s.judge.check(shown[:2] == ["k1", "k2"], "out of order", shown)
 
 
 def late_ack_leaves_a_resend() -> None:
@@ -299,6 +356,10 @@ STORIES = [
     liar_splits_an_election,
     liar_and_full_host_hide_a_letter,
     lone_letter_escapes_its_ack,
+    an_ack_beyond_the_end_spares_later_mail,
+    an_ack_finds_what_another_router_has_just_shown,
+    what_follows_a_resend_waits_behind_an_ack,
+    a_resend_waits_for_an_original_that_waits,
     late_ack_leaves_a_resend,
     ack_beyond_a_gap_spares_the_resend,
     false_gap_after_acked_letter,

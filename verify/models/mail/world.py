@@ -55,6 +55,8 @@ class World:
             self.weights.update(connect=3)
         self.file = File(self) if self.theme in ("mixed", "weeks") and rng.random() < 0.4 else None
         self.weights["file"] = 1 if self.file else 0
+        self.ever_held: set[Id] = set()
+        self.weights["ack beyond"] = 0.3 * (rng.random() < 0.3)
         self.packets, self.paused, self.cuts, self.leaked, self.written = [], [], set(), [], []
         self.readers, self.closed_at, self.failed_at, self.writers, self.clients, self.keys = {}, {}, {}, [], [], []
 
@@ -69,6 +71,7 @@ class World:
     def keep(self, host: Host, store: Store, rid: Id, record: Record) -> None:
         held = [it[1] for key, it in store.items() if key[0] == "letter" and it[1]] if rid == FLOOR else []
         merge(store, rid, record)
+        self.ever_held.add(rid)
         if record[0] == ERASED and rid[0] == "letter":
             self.judge.on_erased(self.judge.letters[rid])
         for letter in held:
@@ -221,6 +224,10 @@ class World:
                 return  # The page forbids these.
         self.start(on, on.ack(label, showing[1], self.judge.on_ack(source, showing, on, label)))
 
+    def acknowledge_beyond(self, on: Reader, writer: Writer, by: int) -> None:
+        seq = (writer.letters[-1].last if writer.letters else -1) + by
+        self.start(on, on.ack("in-" + writer.stream, seq, self.judge.on_ack_beyond(on, writer.stream, seq)))
+
     def act(self) -> None:
         rng, place = self.rng, self.rng.choice(self.routers)
         reader = self.readers.get(place)
@@ -240,6 +247,8 @@ class World:
             if sources:
                 source = reader if self.judge.showings[reader] and rng.random() < 0.4 else rng.choice(sources)
                 self.acknowledge(reader, source, rng.choice(self.judge.showings[source]), self.clock % 4 == 0)
+        elif what == "ack beyond" and reader and reader.opened and self.writers:
+            self.acknowledge_beyond(reader, rng.choice(self.writers), rng.choice([1, 2, 99]))
         elif what == "sweep":
             client = Client(self, place)
             self.start(client, sweep(client))
