@@ -20,6 +20,6 @@ The two ways to force that on an old one are worse. To refuse its mail until it 
 
 **What the product says.** A new mailbox must choose, and the error that asks for the choice says that its mail is lost with this disk. Each receipt says `held`, and never `stored`.
 After a loss, a missing file is reported in the log and in `status`, and `open` gives another `unbroken_since`.
-A whole disk that goes back to a snapshot looks like one that was switched off then, so that alone cannot be noticed. A reader can tell, if it keeps elsewhere what it has acknowledged.
+[Most snapshots](snapshot-gives-no-warning.md) are noticed too, but [not all](snapshot-of-a-stopped-router.md). A reader can tell, if it keeps elsewhere what it has acknowledged.
 
 **A second reader of this proof, a model that wrote none of it, agrees.** It looked for a second holder that the owner has not chosen. The sender is one, but may be gone after its receipt, and relays keep nothing by promise 2.

@@ -7,8 +7,10 @@ It is a switch, so that the seeds in tests and in this journal keep their storie
 
 **Measured.** Seeds 1 to 120, once, simulated, with those cures in: 47,716 checks that a letter was kept, and none failed. One seed, 23, [found a bug](../bugs/paused-host-stops-its-upkeep.md).
 
+Seed 8673 failed `RECOVERY`: a source was still told that the order of two replies is not known. The first guess was that one had been on a single host. The shrunk story has no fault at all. Ben's keys had lapsed in an absence of 100 days, so Cy's reply was not sealed to him, and he then wrote his own.
+The warning is true, and the judge now allows it where the earlier reply is known not to have been sealed to the later one's author.
+
 **Left to do.**
 
-- Seed 8673 fails `RECOVERY`: a source is still told that the order of two replies is not known. The first was on one host only when a colleague wrote the second, so by reading the warning is true, and the judge should excuse it. That is not proved, and it has no test. The batch of 100 from 8601 was stopped before its end.
 - The search was not run with the cures taken out, so it is not known to find those two bugs.
 - `./check` runs no batch with absences.

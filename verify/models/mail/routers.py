@@ -287,7 +287,8 @@ class Reader(Client):
             records, is_sure = records | self.by_time("ack", (stream, seq, True, NEVER)), True
         else:
             settled = self.w.day - SETTLED_DAYS
-            is_sure |= any(it >= seq and sent_by + SETTLED_DAYS <= settled for it, _, sent_by in self.facts.acks[stream])
+            tries = self.facts.acks[stream]
+            is_sure |= any(it >= seq and sent_by + SETTLED_DAYS <= settled for it, _, sent_by in tries)
             records |= self.by_time("ack", (stream, seq, True, settled))
             last = max([self.facts.last_stored(stream)] + [it[1] for it in self.shown if it[0] == stream])
             records |= self.by_time("ack", (stream, last, False, NEVER)) if last >= 0 else {}

@@ -235,6 +235,18 @@ def a_move_is_paused_for_days() -> None:
     s.expect(3)
 
 
+def the_end_of_a_move_has_no_reply() -> None:
+    s = Story()
+    file, mover = File(s), Writer(s, 0, False)
+    s.start(mover, file.move(mover))
+    s.settle()
+    s.without(1, 2)
+    s.wake()
+    s.settle()
+    file.read_and_acknowledge()
+    s.expect(3)
+
+
 def hide_a_labels_use(*keys: Key) -> Story:
     """An old ack then seems to name, by two hosts' word, the first of a second stream's messages."""
     s = Story(liar=True)
@@ -366,6 +378,7 @@ STORIES = [
     full_disks_hold_back_keyed_mail,
     an_unanswered_ack_is_lost,
     a_move_is_paused_for_days,
+    the_end_of_a_move_has_no_reply,
 ]
 
 

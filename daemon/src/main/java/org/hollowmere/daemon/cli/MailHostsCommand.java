@@ -129,8 +129,12 @@ final class MailHostsCommand {
             return answers;
         });
         boolean isOpen = report.quorum().assurance().isAtLeast(Assurance.CONFIRMED);
-        var text = new ArrayList<>(List.of(
-                isOpen ? "The group is open." : "The group is closed: its mailboxes refuse mail, and cannot be read."));
+        boolean isReadable = report.hosts().keySet().stream().anyMatch(report.quorum()::serves)
+                && report.hosts().values().stream().anyMatch(it -> it.warnings().contains(HostStatus.Warning.ARBITER));
+        String otherwise = isReadable
+                ? "The group is full: its mailboxes refuse mail, but can be read."
+                : "The group is closed: its mailboxes refuse mail, and cannot be read.";
+        var text = new ArrayList<>(List.of(isOpen ? "The group is open." : otherwise));
         Map<String, Object> json =
                 Json.object("open", isOpen, "hosts", hosts(group, report, text), "tokens", tokens(group, report, text));
         report.quorum().lastBreak().ifPresent(time -> {
@@ -149,6 +153,8 @@ final class MailHostsCommand {
                     "Run `hollowmere mail-hosts replace %d` again, with --seized if that host is in other hands, or with --cancel if it is to stay."
                             .formatted(lost.seat() + 1));
         }
+        if (isReadable)
+            throw new Problem("Not every host has room to serve.", "Have mail read, or enlarge their disks.");
         if (report.quorum().assurance() != Assurance.ALL) {
             throw new Problem(
                     "Not every host serves.", "Start any that is down, or use `hollowmere mail-hosts replace SEAT`.");

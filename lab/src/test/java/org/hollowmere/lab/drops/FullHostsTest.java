@@ -101,6 +101,8 @@ class FullHostsTest {
 
             restartAllAndAwaitTwo();
             assertThat(world.hosts).filteredOn(World.Host::serves).hasSize(1);
+            assertThat(world.hosts.getLast().status().warnings()).doesNotContain(HostStatus.Warning.ALONE);
+            assertThat(world.hosts).anyMatch(it -> it.status().warnings().contains(HostStatus.Warning.ARBITER));
 
             assertThat(readAndAcknowledge()).isEqualTo(61);
             world.awaitAllServing();

@@ -45,6 +45,14 @@ class NewsroomSearchTest {
     }
 
     @Test
+    void aJournalistWhoseKeysHadLapsedCannotSeeAReplyAndTheSourceIsToldSo() throws Exception {
+        Log log = StoryRun.run(RandomStory.drawWithAbsences(8673));
+
+        assertThat(log.findings()).isEmpty();
+        assertThat(log.lines()).anyMatch(line -> line.contains("The order of the replies"));
+    }
+
+    @Test
     void aJumpOfTheNetworksTimeDuringAMoveIsNotBlamedOnItsSteps() throws Exception {
         assertThat(StoryRun.run(RandomStory.draw(12_500_049)).findings()).isEmpty();
     }

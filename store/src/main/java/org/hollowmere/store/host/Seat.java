@@ -139,6 +139,10 @@ final class Seat {
         return arbitration.isPrimary();
     }
 
+    synchronized boolean isPrimary() {
+        return arbitration.isPrimary();
+    }
+
     synchronized void onOfferAnswered(Run during, Address donor, Standing standing, boolean isAccepted) {
         if (during.equals(own) && !serving) arbitration.onAnswer(donor, standing, isAccepted);
     }

@@ -59,7 +59,9 @@ public record HostStatus(
         FULL("It is full, and refuses mail. Free some disk space, raise its quota, or have its mail read."),
         STALLED("Its disk has not answered for ten seconds, so it confirms nothing. Check the disk."),
         HANDING_OVER(
-                "It may hold mail that the other hosts lack, and hands that over once they serve. Leave it running until this warning has gone.");
+                "It may hold mail that the other hosts lack, and hands that over once they serve. Leave it running until this warning has gone."),
+        ARBITER(
+                "Until it has room to catch up, it answers only together with the host that has all the mail. Mail can be read, which makes room.");
 
         private final String text;
 
