@@ -43,7 +43,7 @@ class Letter(NamedTuple):
 #   ballot  version: the ballot
 #   pick    version: (ballot, count).  body: (letter id, stream, by drop, ((seq, key, IN | a label | None), ...))
 #   skip    body: ((stream, first seq, last seq), ...)
-#   label   body: (label, stream)
+#   label   body: (label, stream), and more such pairs if it has joined others
 #   ack     body: (stream, seq, whether it is exact, the last day whose letters it reaches)
 #   done    body: the keys
 #   moved   body: the day of its letters
@@ -97,8 +97,9 @@ class Facts:
                         self.copies[how, 0], self.letter_of[how, 0] = key, letter
                     if how and (key not in self.top or version > self.top[key][0]):
                         self.top[key] = (version, how, stream, seq, letter, by_drop)
-            elif rid[0] == "label":
-                self.users[body[0]].add(body[1])
+            elif rid[0] == "label" and body:
+                for label, stream in zip(body[::2], body[1::2]):
+                    self.users[label].add(stream)
             elif rid[0] == "letter" and body and not self.has_expired(rid, body.by_drop):
                 if not body.move or ("moved", NEVER, body.move) in store or rules.mutation == "MOVE_SHOWS_AT_ONCE":
                     self.letters[rid] = body

@@ -349,6 +349,20 @@ def sweep(c: Client) -> Task[None]:
         yield from c.call({FLOOR: ((floor, 0), None)})
         stats["floors"] += 1
     yield from erase_picks(c)
+    yield from join_labels(c)
+
+
+def join_labels(c: Client) -> Task[None]:
+    """Rule 7. Any host that has lost a single one must have the joined record."""
+    singles = {rid: body for rid, (_, body) in c.store.items() if rid[0] == "label" and body and "joined" not in rid}
+    spent = sorted(rid for rid in singles if c.facts.acked(singles[rid][1], NEVER) >= 0)
+    if not spent:
+        return
+    joined_id = ("label", spent[-1][1], c.w.tick(), "joined")
+    joined = (V0, tuple(it for rid in spent for it in singles[rid]))
+    yield from c.call({joined_id: joined}, need=2 if rules.mutation == "JOIN_ON_TWO" else 3)
+    yield from c.call({rid: (ERASED, None) for rid in spent})
+    stats["labels joined"] += len(spent)
 
 
 def erase_picks(c: Client) -> Task[None]:

@@ -36,6 +36,7 @@ MUTATIONS = {
     "MOVE_THAWS": "the file is used again after an unconfirmed end of its move",
     "MOVE_ENDS_LATE": "hosts admit the end of a move days after its letters",
     "NO_LABEL_FACT": "a reader's label is not recorded",
+    "JOIN_ON_TWO": "labels are erased once their joined record is on two hosts",
     "STALE_LABEL": "a carried ack of a reader's label does not read first",
     "LABEL_ON_TWO": "two hosts' word settles an ack under a label that another connection chose",
     "RENAME_IN_DEADLOCK": "where picks wait for each other, a repeat is shown alone",

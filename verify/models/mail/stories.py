@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from hosts import Client, Place
 from judge import Broken
 from records import BALLOT, ERASED, IN, SETTLED_DAYS, Key, merge
-from routers import File, Reader, Writer, sweep
+from routers import File, Reader, Writer, join_labels, sweep
 from world import World
 
 
@@ -277,6 +277,37 @@ def what_follows_is_shown_under_another_label() -> None:
     s.expect(2)
 
 
+def labels_are_joined_during_a_listing() -> None:
+    """Host 1 answers before it has the joined record, and host 0 once it has copied the tombstone and no more."""
+    s = Story(liar=True)
+    s.without(1)
+    first = s.read()
+    s.answer(first, "q", None)
+    s.settle(first)
+    s.ack_last(first, first)
+    joiner = Client(s, 0)
+    s.start(joiner, joiner.read_facts())
+    s.settle()
+    s.without(0)
+    s.answer(s.read(credit=0), "q", None)
+    on = s.read(credit=0)
+    s.without()
+    s.acknowledge(on, first, s.judge.showings[first][-1])
+    late = [it for it in s.packets if it[1] is s.hosts[0]]
+    s.packets = [it for it in s.packets if it not in late]
+    s.settle()
+    s.without(0)
+    s.start(joiner, join_labels(joiner))
+    s.settle()
+    for rid, record in s.hosts[1].store.items():
+        if record[0] == ERASED:
+            merge(s.hosts[0].store, rid, record)
+    s.without()
+    s.packets += late
+    s.settle()
+    s.expect(1)
+
+
 def an_id_needs_no_third_host() -> None:
     s = Story()
     first = s.read()
@@ -361,6 +392,7 @@ STORIES = [
     a_pick_is_erased_during_a_listing,
     a_copy_shown_alone_gives_its_name_to_the_others,
     picks_wait_for_each_other,
+    labels_are_joined_during_a_listing,
     an_id_needs_no_third_host,
     a_key_outlives_its_letter,
     a_liar_hides_that_a_label_was_used,

@@ -897,6 +897,7 @@ class HostedMailTest extends MailStories {
             old.store(List.of(stored("a", 0, "first")), start + 5_000, _ -> {});
             move(old);
         }
+        start = group.network.now(); // The move went by this clock, and no router's is behind its transport's.
         store(stored("b", 0, "second"));
         reopen();
 

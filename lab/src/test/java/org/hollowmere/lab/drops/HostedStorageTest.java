@@ -7,12 +7,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.machine.SimMachine;
+import org.hollowmere.lab.machine.SimProcess;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.Parcel;
 import org.hollowmere.mail.box.Storage.Item;
@@ -37,6 +41,7 @@ import org.hollowmere.upgrade.mail.MailConverter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@link HostedMail} promises to the planner, at three real hosts in virtual time. */
@@ -51,6 +56,7 @@ class HostedStorageTest {
     private static final class Run {
         final World world;
         final SimMachine machine;
+        final SimProcess process;
         final HostedMail mail;
         final List<Fact> facts = new ArrayList<>();
         final long writer;
@@ -59,7 +65,8 @@ class HostedStorageTest {
         Run(World world) throws StorageFailure {
             this.world = world;
             machine = world.newMachine();
-            mail = unlisted(world, machine);
+            process = machine.launch();
+            mail = unlisted(world, process);
             writer = world.random.nextLong();
             mail.list(false, facts::add);
         }
@@ -249,9 +256,91 @@ class HostedStorageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/busy-mailbox-opens-slowly.md", withExceptions = AssertionError.class)
     void norForTheLabelsOfAWeeksAnswers() throws Exception {
+        World.run(Seeds.of(9), world -> {
+            var run = new Run(world);
+            List<Fact> labels = writeLabels(run, 40_000);
+            acknowledge(run, 40_000);
+            world.sleep(120);
+            new MailStore(unlisted(world, world.newMachine()), Scratch::new).sweep(true);
+            world.skipDays(7);
+            long began = world.now();
+
+            var next = new Run(world);
+
+            assertThat(world.now() - began).isLessThan(40_000);
+            assertThat(usesIn(next.facts)).isEqualTo(usesIn(labels));
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/busy-mailbox-opens-slowly.md", withExceptions = AssertionError.class)
+    void norForThoseOfAnswersThatNobodyHasAcknowledged() throws Exception {
         World.run(Seeds.of(9), world -> assertThat(millisToStart(world, 7)).isLessThan(40_000));
+    }
+
+    @Test
+    void labelsAreJoinedOnlyIfTheyAreAcknowledgedAndAllThreeHostsTakeThat() throws Exception {
+        World.run(Seeds.of(9), world -> {
+            var run = new Run(world);
+            List<Fact> labels = writeLabels(run, 10);
+            world.hosts.getFirst().machine.setPaused(true);
+            run.mail.compactLabels(it -> it.stream() < 4);
+            assertThat(new Run(world).facts).containsAll(labels);
+
+            world.hosts.getFirst().machine.setPaused(false);
+            world.sleep(60);
+            run.mail.compactLabels(it -> it.stream() < 4);
+            world.sleep(10);
+
+            List<Fact> listed = new Run(world).facts;
+            assertThat(listed).containsAll(labels.subList(4, 10)).doesNotContainAnyElementsOf(labels.subList(0, 4));
+            assertThat(usesIn(listed)).isEqualTo(usesIn(labels));
+        });
+    }
+
+    /** The listing is paused after so many milliseconds, which for some falls between its names and their records. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 500, 800, 1100, 1400})
+    void aListingMissesNoUseOfALabelThatIsJoinedMeanwhile(int millis) throws Exception {
+        World.run(Seeds.of(9), world -> {
+            var run = new Run(world);
+            var reader = new Run(world);
+            List<Fact> labels = writeLabels(run, 10);
+            var listed = new CompletableFuture<Boolean>();
+            World.spawn(reader.process, () -> listed.complete(reader.mail.list(true, reader.facts::add)));
+            world.sleep(millis / 1000.0);
+            reader.machine.setPaused(true);
+            run.mail.compactLabels(_ -> true);
+            world.sleep(2);
+            reader.machine.setPaused(false);
+            world.await("the listing", listed::isDone);
+
+            assertThat(usesIn(reader.facts)).isEqualTo(usesIn(labels));
+        });
+    }
+
+    /** Each for a stream of its own, from 0. */
+    private static List<Fact> writeLabels(Run run, int count) throws StorageFailure {
+        long now = run.world.now();
+        var labels = new ArrayList<Fact>();
+        for (int i = 0; i < count; i++) labels.add(new Fact.Label(new Position(now / 1000, 1, i), "q" + i, i, 0, now));
+        run.mail.write(labels);
+        return labels;
+    }
+
+    private static void acknowledge(Run run, int streams) throws StorageFailure {
+        for (int from = 0; from < streams; from += 4000) {
+            run.mail.write(List.of(new Fact.Ack(IntStream.range(from, from + 4000)
+                    .mapToObj(it -> new Fact.Ack.Entry(it, 0, Long.MAX_VALUE, true))
+                    .toList())));
+        }
+    }
+
+    private static Set<List<Long>> usesIn(List<Fact> facts) {
+        var uses = new HashSet<List<Long>>();
+        for (Fact fact : facts) if (fact instanceof Fact.Label it) uses.add(List.of(it.number(), it.stream(), it.at()));
+        return uses;
     }
 
     @Test
@@ -283,10 +372,7 @@ class HostedStorageTest {
     /** So many days after 40,000 answers. */
     private static long millisToStart(World world, int days) throws Exception {
         var run = new Run(world);
-        var labels = new ArrayList<Fact>();
-        for (int i = 0; i < 40_000; i++)
-            labels.add(new Fact.Label(new Position(world.now() / 1000, 1, i), "q" + i, i, 0, world.now()));
-        run.mail.write(labels);
+        var _ = writeLabels(run, 40_000);
         world.sleep(120);
         world.skipDays(days);
         run.mail.raiseFloor(world.now() / 1000 - Duration.ofDays(2).toSeconds());
@@ -457,8 +543,12 @@ class HostedStorageTest {
     }
 
     private static HostedMail unlisted(World world, SimMachine machine) {
+        return unlisted(world, machine.launch());
+    }
+
+    private static HostedMail unlisted(World world, SimProcess process) {
         return new HostedMail(
-                world.join(machine.launch()), () -> {}, world.root, world.token(8 << 20), new MailConverter(), _ -> {});
+                world.join(process), () -> {}, world.root, world.token(8 << 20), new MailConverter(), _ -> {});
     }
 
     private static List<Position> drain(LetterFeed feed) throws StorageFailure {

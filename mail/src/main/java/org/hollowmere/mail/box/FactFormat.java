@@ -25,6 +25,7 @@ public final class FactFormat {
             List.of(Section.PICKS, Section.SKIPS, Section.LABELS, Section.ACKS, Section.DONE);
 
     private static final int VERSION = 1;
+    private static final int JOINED_LABELS = 2;
     private static final int COUNT_BITS = 24;
 
     private enum Shown {
@@ -115,6 +116,26 @@ public final class FactFormat {
     public static Item join(Item first, Item second) {
         var body = new WireWriter().bytes(first.body()).bytes(second.body(), 1, second.body().length - 1);
         return new Item(first.name(), first.version() + 1, body.toBytes());
+    }
+
+    /** One record of what tells those labels' uses apart. It lasts as long as a single one of that second. */
+    public static Item joinLabels(List<Fact.Label> labels, long second) {
+        var out = new WireWriter().u8(JOINED_LABELS);
+        for (Fact.Label it : labels) out.i64(it.number()).i64(it.stream()).i64(it.at());
+        return byContent(Section.LABELS, new Position(second, 0, 0), out.toBytes());
+    }
+
+    public static boolean isOfJoinedLabels(Item item) {
+        return item.name().section() == Section.LABELS && item.body().length > 0 && item.body()[0] == JOINED_LABELS;
+    }
+
+    /** Those of such a record. */
+    public static List<Fact.Label> joinedLabels(Item item) throws StorageFailure {
+        return StorageFailure.unlessMalformed(() -> {
+            var in = new WireReader(item.body());
+            Encoding.version(in, JOINED_LABELS, JOINED_LABELS);
+            return rest(in, _ -> Fact.Label.numbered(item.name().position(), in.i64(), in.i64(), in.i64()));
+        });
     }
 
     /** Two routers that find the same fact write one record. It keeps its letter's age, and its letter's move. */

@@ -41,9 +41,19 @@ public sealed interface Fact {
             return new Label(letter.position(), label, letter.stream(), letter.last(), at);
         }
 
+        /** A use of which no more is known. */
+        public static Label numbered(Position record, long number, long stream, long at) {
+            return new Label(record, LabelUses.numbered(number), stream, -1, at);
+        }
+
         /** The same, with a hash in place of its label. */
         public Label withoutText() {
-            return new Label(letter, LabelUses.numbered(label), stream, last, at);
+            return new Label(letter, LabelUses.numbered(number()), stream, last, at);
+        }
+
+        /** That hash. */
+        public long number() {
+            return LabelUses.numberOf(label);
         }
     }
 

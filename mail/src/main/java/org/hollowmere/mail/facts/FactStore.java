@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * Where one run of a mailbox finds its letters and facts: three hosts, or one file, which counts as all three. Several threads may use
@@ -77,6 +78,14 @@ public interface FactStore {
 
     /** Frees the room of those letters' picks, for good. A file stores none. */
     default void erasePicks(List<Position> letters) throws StorageFailure {}
+
+    /** Whether {@link #compactLabels} is due. It says so once, and does not wait. */
+    default boolean takeTurnToCompactLabels() {
+        return false;
+    }
+
+    /** Makes the labels of acknowledged mail quicker to list. Only their hashes stay. */
+    default void compactLabels(Predicate<Fact.Label> isAcknowledged) throws StorageFailure {}
 
     /** Takes those messages out of letters that stay, by their {@code seq}s. Hosts erase only whole letters. */
     default void eraseText(Map<Position, LongPredicate> messages) throws StorageFailure {}

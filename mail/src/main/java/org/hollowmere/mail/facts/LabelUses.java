@@ -44,8 +44,8 @@ final class LabelUses {
         return number == 0 ? 1 : number;
     }
 
-    static String numbered(String label) {
-        return NUMBERED + HexFormat.of().toHexDigits(numberOf(label));
+    static String numbered(long number) {
+        return NUMBERED + HexFormat.of().toHexDigits(number);
     }
 
     static long periodOf(long time) {

@@ -69,6 +69,10 @@ public final class Sweeper {
             ledger.change(facts -> facts.inventory().resumeDeferred());
             goesOn = sweepDue();
         }
+        if (asksThirdHost && ledger.store().takeTurnToCompactLabels() && ledger.list(true))
+            ledger.store()
+                    .compactLabels(it -> ledger.think(
+                            facts -> facts.isReached(new MessageName(it.stream(), it.last()), Long.MAX_VALUE)));
         return hasErased;
     }
 

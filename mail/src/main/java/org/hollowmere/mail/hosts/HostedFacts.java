@@ -46,6 +46,8 @@ final class HostedFacts {
     /** A record is extended for so long. It is dated at the end of that, so no floor passes one of its facts early. */
     private static final long SHARED_SECONDS = 3600;
 
+    final LabelCompaction labels;
+
     private final HostedRecords records;
     private final HostCalls hosts;
     private final Runnable onMoveEnded;
@@ -58,6 +60,10 @@ final class HostedFacts {
     private final AtomicLong restoredAt = new AtomicLong();
     private final AtomicLong upgradeBegan = new AtomicLong();
     private final AtomicLong listedBallot = new AtomicLong();
+
+    /** How many labels were erased between their listing and their fetching. */
+    private final AtomicLong vanishedLabels = new AtomicLong();
+
     private final Turns starting = new Turns();
     private final Turns taking = new Turns();
 
@@ -82,6 +88,7 @@ final class HostedFacts {
         this.records = records;
         this.onMoveEnded = onMoveEnded;
         hosts = records.hosts;
+        labels = new LabelCompaction(records);
         selection = Selection.of(
                 List.of(RecordType.SEALED.ordinal(), RecordType.FLOOR.ordinal()),
                 Stream.concat(FactFormat.SECTIONS.stream(), Stream.of(Section.MARKS))
@@ -175,10 +182,18 @@ final class HostedFacts {
             if (!erased.isEmpty()) return 0;
         }
         entries.forEach(it -> known.add(it.id(), it.version()));
+        onWritten(facts);
         for (Item item : items)
             if (EXTENSIBLE.contains(item.name().section()))
                 extensible.put(item.name().section(), item);
         return highest;
+    }
+
+    /** They are on two hosts. */
+    void onWritten(List<? extends Fact> facts) {
+        for (Fact fact : facts)
+            if (fact instanceof Fact.Label label)
+                labels.onStored(toItem(label, 0).name(), label);
     }
 
     Entry seal(Fact fact, long seconds) {
@@ -217,16 +232,20 @@ final class HostedFacts {
                 || upgrade.run(isFirst, began, () -> records.has(Marks.UPGRADED), sink);
     }
 
-    /** A move's facts were confirmed before its mark was written, so a listing that begins after the mark was met has them all. */
+    /**
+     * A move's facts were confirmed before its mark was written, so a listing that begins after the mark was met has them all. So it is
+     * with a joined record, and the tombstones of its labels.
+     */
     private Quorum read(boolean ofAll, FactStore.Sink sink) throws StorageFailure {
         while (true) {
             Set<Position> moves = moves();
+            long vanished = vanishedLabels.get();
             Quorum heard = log.read(
                             host -> hasStarted || log.hasRead(host) ? selection : selection.inlined(),
                             ofAll,
                             found -> take(found, sink))
                     .orElseThrow();
-            if (!moves.equals(moves())) continue;
+            if (!moves.equals(moves()) || vanished != vanishedLabels.get()) continue;
             if (!endedMoves.containsAll(moves)) {
                 endedMoves = moves;
                 onMoveEnded.run();
@@ -249,6 +268,8 @@ final class HostedFacts {
                         && entry.version() > 0
                         && MailFormat.sectionOf(entry) == Section.ACKS)
                     sink.take(new Fact.Floor(entry.version() + ACKS_BEHIND_SECONDS));
+                else if (entry.isTombstone() && MailFormat.sectionOf(entry) == Section.LABELS)
+                    vanishedLabels.incrementAndGet();
                 known.add(entry.id(), entry.version());
             }
         }
@@ -266,13 +287,21 @@ final class HostedFacts {
             marks.add(at);
             return;
         }
+        if (FactFormat.isOfJoinedLabels(item)) {
+            for (Fact.Label label : FactFormat.joinedLabels(item)) sink.take(label);
+            return;
+        }
         Position move = at.withNumber(0);
         boolean isHidden = at.isMoved() && !marks.contains(move);
         // The mark comes last in a log, and a move's facts should not all wait in memory for that.
         if (isHidden && !hidden.containsKey(move) && records.has(Marks.endOfMove(move))) marks.add(move);
-        if (isHidden && !marks.contains(move))
-            hidden.computeIfAbsent(move, _ -> new ArrayList<>()).add(FactFormat.of(item));
-        else sink.take(FactFormat.of(item));
+        Fact fact = FactFormat.of(item);
+        if (isHidden && !marks.contains(move)) {
+            hidden.computeIfAbsent(move, _ -> new ArrayList<>()).add(fact);
+            return;
+        }
+        sink.take(fact);
+        if (fact instanceof Fact.Label label) labels.onStored(item.name(), label);
     }
 
     private long writeUnder(long ballot, List<Entry> facts) throws StorageFailure {

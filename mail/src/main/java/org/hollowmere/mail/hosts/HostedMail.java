@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.wire.WireWriter;
@@ -219,6 +220,16 @@ public final class HostedMail implements MailStorage {
     }
 
     @Override
+    public boolean takeTurnToCompactLabels() {
+        return facts.labels.takeTurn();
+    }
+
+    @Override
+    public void compactLabels(Predicate<Fact.Label> isAcknowledged) throws StorageFailure {
+        facts.labels.run(isAcknowledged);
+    }
+
+    @Override
     public void discard(List<Position> positions) throws StorageFailure {
         letters.erase(positions, false);
     }
@@ -238,7 +249,7 @@ public final class HostedMail implements MailStorage {
             boolean isBrief = section == Section.ACKS || section == Section.LABELS;
             long behind = isBrief ? HostedFacts.ACKS_BEHIND_SECONDS : FACTS_BEHIND_SECONDS;
             floors.add(records.floor(RecordType.FLOOR, section, began - behind));
-            if (section == Section.PICKS || section == Section.DONE)
+            if (section == Section.PICKS || section == Section.DONE || section == Section.LABELS)
                 floors.add(records.floor(RecordType.FLOOR_OF_TOMBSTONES, section, began - behind));
         }
         records.put(floors);
@@ -298,6 +309,8 @@ public final class HostedMail implements MailStorage {
             }
             if (Objects.requireNonNull(deadlines.get(at)).hasPassed()) failures.putIfAbsent(at, StorageFailure.late());
         }
+        facts.onWritten(
+                labels.stream().filter(it -> !failures.containsKey(it.letter())).toList());
         return failures;
     }
 
