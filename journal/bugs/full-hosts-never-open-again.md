@@ -15,4 +15,4 @@ The largest can still have more than the others have room for: if both were down
 On real processes, hosts that b664abbb had filled were upgraded one at a time. Two stayed catching up, and all 59 stored messages were read.
 
 **What it costs.** When one of two full hosts is given room, the third may refuse one more message before it hears of that. While there are arbiters, the group needs its largest host, and works as if a third were silent.
-If every host has more than the others have room for, none can catch up, and a disk must still be enlarged.
+[One case is left](no-host-has-room-for-all.md).

@@ -11,3 +11,11 @@ A tip is confirmed, and sealed to Ada and Ben. The source is asked nothing. The 
 
 **To try.** Seal nothing after a break, until the roster has a statement from after it, which a desk would sign at its next check. A source cannot tell these disks from those of a shared power cut,
 so every such cut would then stop tips until somebody has come to work. [Routers that only restart](restart-beside-a-dead-host.md) no longer make a break, which makes that cheaper. It has not been built.
+
+## No cure keeps T17
+
+Take a second newsroom, in which Ben was never removed. One host's disk is replaced by an empty one, and the other's machine reboots, at the time from which the old disk dates. That is one lost disk and one restart, after which T17 demands that tips are taken with no person's help.
+Its disks are the same as in the story above, the desks and the administrator are offline in both, and the source's invitation is from before. So the source gets the same bytes, and seals to Ben in both or in neither.
+
+The only party outside the hosts that a source hears from is the invitation, which names the oldest roster that may be used. So one that is made after the removal protects those who have it.
+For the others, T17 or T33 must give way in this double fault. No second reader has checked this argument.

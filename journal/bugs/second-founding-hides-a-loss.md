@@ -14,3 +14,7 @@ So one who finds nothing under their phrase is told when the hosts were founded,
 
 **The founding's time in the invitation** was weighed later, and not built. `init` writes the invitation before any founding, and both foundings begin from that same folder.
 So a source with that invitation gets the same bytes from hosts that were founded again as from hosts that were first started late. It would help only with an invitation that is made, and published, after the first `publish`, and needs a new version of a format that is in print.
+
+**Nothing more can be told (K67).** Take a source whose tip was lost before a second founding, and one who made a phrase and has not sent anything, at a newsroom that was first founded at that same time.
+A phrase has no date, the source's program keeps nothing, and the hosts are the same in both. So both are told the same, and "your mail was lost" would be false for the second. Only the person knows when they wrote, and the founding's date lets them compare.
+The loss itself takes every copy. No second reader has checked this argument.

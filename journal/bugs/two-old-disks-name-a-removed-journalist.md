@@ -13,3 +13,16 @@ If one of the two is hostile and says that it serves, a warning is all that the 
 
 A smaller step ends the case without a liar: `DirectoryView.isSeconded` requires that one of the two serves. It stops tips only if one host is down and both others have rebooted, which no source can tell from two old disks.
 It was not taken, since T20 and the stories `three_hosts_one_down_both_restarted` and `three_hosts_one_down_others_restart` promise a tip in just that case.
+
+## No cure keeps T20
+
+In one world the third host is down, and the two others have rebooted on their own disks, in a newsroom where Ben still works. In the other he was removed, and the two have disks from before that. Both disks, both memories and all that the source can reach are the same.
+T20 demands a tip in the first world, which Ben must be able to read if he is the only journalist who comes. So the same bytes are sent in the second, and he can read them there.
+
+| a design that sends all the same | why it is no cure |
+| --- | --- |
+| Ben's part of the seal needs a colleague's help | So would Ada's, and her only colleague may be Ben |
+| It needs a key of the two hosts, which they use once they have caught up | Honest hosts already keep the tip from him. One that is hostile, or whose disk is taken, gives up the key with it |
+| The tip is sealed to the root key, and the administrator passes it on | The root key then reads tips, and nothing arrives while it is offline |
+
+So it can end only if T20 is withdrawn. T33 already leaves this case out. No second reader has checked this argument.

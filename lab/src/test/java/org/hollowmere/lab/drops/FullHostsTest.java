@@ -124,6 +124,21 @@ class FullHostsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/no-host-has-room-for-all.md", withExceptions = AssertionError.class)
+    void orIfEachHasBeenFilledWhileItWasAlone() throws Exception {
+        tell(List.of(26L, 26L, 26L), () -> {
+            store(1, 500_000);
+            for (World.Host alone : world.hosts) {
+                world.hosts.forEach(it -> it.machine.kill());
+                alone.start();
+                for (int more = 0; more < 30; more++) store(1, 500_000);
+            }
+
+            restartAllAndAwaitTwo();
+        });
+    }
+
+    @Test
     void theFreePagesOfMailThatWasReadTakeNewMail() throws Exception {
         tell(List.of(40L, 40L, 40L), () -> {
             int stored = fill(1, 500_000);

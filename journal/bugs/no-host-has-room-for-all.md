@@ -1,0 +1,16 @@
+# A group stays closed if no host has room for what the others have
+
+    Status: open
+    Test: FullHostsTest.orIfEachHasBeenFilledWhileItWasAlone (expected to fail)
+    Found by: the mailbox's search with small hosts (seed 9102299)
+
+**How it shows.** Each host has taken mail that failed, and that the others lack. After two of them restart, none has room for all of it, so none serves and no mail can be read. Nothing is lost. `status` says that they have no room.
+In the search, their quotas were 1.3 MB and the letters had 400 kB. At usual sizes, each host must have been alone with senders for long enough to fill.
+
+**Cause.** [Arbiters](../decisions/arbiters.md) need one host that has everything. Raising the quota or the disk of any one host is enough to open the group.
+
+| cure | what is wrong with it |
+| --- | --- |
+| A host that is alone refuses mail | It is then of no use to a client that still reaches another host, from which it is only cut off |
+| A closed group copies beyond its quota | It helps only where the disk has room, and lets a liar's junk take that |
+| A read of all three counts although none has caught up | Every reader would have to wait for all three, and write to all three. It has not been modelled |
