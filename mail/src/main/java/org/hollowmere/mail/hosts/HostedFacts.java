@@ -288,6 +288,7 @@ final class HostedFacts {
             return;
         }
         if (FactFormat.isOfJoinedLabels(item)) {
+            labels.onJoinedRecord();
             for (Fact.Label label : FactFormat.joinedLabels(item)) sink.take(label);
             return;
         }

@@ -31,6 +31,7 @@ final class LabelCompaction {
     private final HostedRecords records;
     private final Map<Name, Fact.Label> singles = new LinkedHashMap<>();
     private int newSinceLastTry;
+    private volatile boolean hasTombstones;
 
     LabelCompaction(HostedRecords records) {
         this.records = records;
@@ -39,6 +40,15 @@ final class LabelCompaction {
     /** Some host has that record. */
     synchronized void onStored(Name name, Fact.Label label) {
         if (singles.size() < MAX_KNOWN && singles.putIfAbsent(name, label.withoutText()) == null) newSinceLastTry++;
+    }
+
+    void onJoinedRecord() {
+        hasTombstones = true;
+    }
+
+    /** Whether the hosts may have tombstones of labels, which then need a floor. They are no newer than their joined record. */
+    boolean hasTombstones() {
+        return hasTombstones;
     }
 
     /** True once for each batch of new labels that is worth the round trips. */
@@ -65,6 +75,7 @@ final class LabelCompaction {
                             .assurance()
                     != Assurance.ALL) return;
 
+            onJoinedRecord();
             records.erase(names);
             forget(names);
         }
