@@ -249,7 +249,9 @@ public final class HostedMail implements MailStorage {
             boolean isBrief = section == Section.ACKS || section == Section.LABELS;
             long behind = isBrief ? HostedFacts.ACKS_BEHIND_SECONDS : FACTS_BEHIND_SECONDS;
             floors.add(records.floor(RecordType.FLOOR, section, began - behind));
-            if (section == Section.PICKS || section == Section.DONE || (section == Section.LABELS && facts.labels.hasTombstones()))
+            if (section == Section.PICKS
+                    || section == Section.DONE
+                    || (section == Section.LABELS && facts.labels.hasTombstones()))
                 floors.add(records.floor(RecordType.FLOOR_OF_TOMBSTONES, section, began - behind));
         }
         records.put(floors);
