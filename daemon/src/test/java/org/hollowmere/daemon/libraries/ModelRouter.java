@@ -33,6 +33,7 @@ final class ModelRouter {
     private static final class Outgoing {
         final Queue<Fields> waiting = new ArrayDeque<>();
         final Queue<Map.Entry<Long, Fields>> accepted = new ArrayDeque<>();
+        String to = "";
         /** Its peer, if it carries the program's plain sends. */
         String sendsTo = "";
 
@@ -83,7 +84,11 @@ final class ModelRouter {
             socket.refuse(request, "stream_closed");
         } else {
             stream.waiting.add(request);
-            if (textOf(request).startsWith("send-")) stream.sendsTo = request.text("to");
+            if (request.all().get("to") instanceof String to) stream.to = to;
+            if (textOf(request).startsWith("send-")) {
+                assertThat(stream.to).as("the peer that its first send named").isNotEmpty();
+                stream.sendsTo = stream.to;
+            }
             assertThat(outgoing.values().stream()
                             .flatMap(it -> it.waiting.stream())
                             .mapToInt(
@@ -160,6 +165,7 @@ final class ModelRouter {
             var more = new ArrayList<Object>(List.of("again", !shownBefore.add(text)));
             if (!stream.answered.isEmpty()) more.addAll(List.of("answers", stream.answered));
             if (!isMailbox) more.addAll(List.of(ScriptedCases.live()));
+            else if (stream.answered.isEmpty()) more.addAll(List.of(ScriptedCases.inSeries()));
             arrivals.getLast().add(text);
             socket.show(stream.from, stream.id, seq, text, more.toArray());
         }
