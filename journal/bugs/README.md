@@ -4,21 +4,18 @@ Written by `scripts/journal-index`.
 
 ## Open
 
-- [An `ack` beyond a stream's end leaves stored mail that it is said to cover](ack-beyond-the-end-leaves-stored-mail.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [A busy mailbox with hosts takes minutes to open after a start](busy-mailbox-opens-slowly.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [A floodfill whose limit leaves it no room asks its tunnels to leave](floodfill-at-its-limit-sheds-tunnels.md)
-- [Hosts with unequal full disks stay closed after a restart](full-hosts-never-open-again.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)
 - [A busy address that falls behind is kept behind by its senders' retries](hot-addresses-fall-behind.md)
 - [An idle mailbox loses its hosts if all three are replaced within a minute](idle-mailbox-never-learns-its-new-hosts.md)
-- [A router with no destination never fetches a newer network file](idle-router-never-gets-the-network-file.md)
 - [An idle stream now and then brings a thrifty pool's spares back](idle-stream-passes-for-a-conversation.md)
-- [Importing lost keys ends a program that opened its mailbox with `mailbox=True` alone](imported-keys-end-a-mailbox-program.md)
+- [A keyed message that failed as `unknown` can be shown after later ones, unless it went to a drop](keyed-message-to-an-address-is-overtaken.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
 - [A lying mail host can repeat or rename mail while another is silent](liar-beside-a-silent-host.md)
@@ -31,6 +28,7 @@ Written by `scripts/journal-index`.
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
 - [A new member of a group writes to someone who has left](newcomer-writes-to-a-leaver.md)
+- [A group stays closed if no host has room for what the others have](no-host-has-room-for-all.md)
 - [An address on the other side of a long partition is `not_found`](not-found-in-a-partition.md)
 - [Hosts that b664abbb has filled with short keyed mail lack the room to read it](old-short-mail-cannot-all-be-read.md)
 - [One unacknowledged message keeps the records of all later mail](one-unread-message-holds-all-floors.md)
@@ -44,18 +42,15 @@ Written by `scripts/journal-index`.
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
 - [Under six floods at once, a router fails an honest user's messages and counts dropped cells](siege-fails-the-honest-user.md)
-- [A one-copy mailbox does not notice that its disk has gone back to a snapshot](snapshot-gives-no-warning.md)
 - [Whoever knows a `.b32.i2p` name can make its lookups time out](squatted-name-leads-nowhere.md)
 - [A large database or very many streams cause stalls](stalls-under-large-loads.md)
 - [Beside relays that are starved of CPU, builds time out, and one of those relays refuses none](starved-relay-answers-builds-late.md)
-- [An upload to a reader of 500 bytes a second is reset](steady-slow-reader-is-reset.md)
 - [When most relays suddenly become 2 s slower, a few messages time out](sudden-delay-times-out-messages.md)
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A source whose cards may all be far ends has no safe way](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
-- [A mailbox's handler and its sender can wait for each other](two-bots-wait-for-each-other.md)
+- [A router keeps about 29 tunnels, where the aim is 8 to 16](twice-the-tunnels.md)
 - [Two hosts with old disks can have a tip sealed to a journalist who has left](two-old-disks-name-a-removed-journalist.md)
-- [A library's later messages can be shown before one that has failed as `unknown`](unknown-message-is-overtaken.md)
 - [An address whose renewals are lost in an overload is called offline](unrenewed-address-is-not-found.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
@@ -73,6 +68,7 @@ Written by `scripts/journal-index`.
 - [Unacknowledged answers on a label that is used again come back under another](reused-label-is-renamed.md)
 - [Salvaging a mailbox with one copy can leave a gap](salvage-leaves-a-gap.md)
 - [A source's card or guard can match times with a host or a floodfill](second-machine-matches-times.md)
+- [A reboot into a snapshot of a stopped router gives no warning](snapshot-of-a-stopped-router.md)
 - [After a double fault, a superseded machine can split the group without a warning](split-group-gives-no-warning.md)
 - [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
 - [Strangers who pay can fill their part of a drop](strangers-fill-a-drop.md)
@@ -82,6 +78,7 @@ Written by `scripts/journal-index`.
 
 ## Not a bug
 
+- [An `ack` beyond a stream's end left stored mail that it was said to cover](ack-beyond-the-end-leaves-stored-mail.md)
 - [Lasting congestion times out long messages, and keeps new streams out](congestion-shuts-some-messages-out.md)
 - [A source who deletes a reply erases it for colleagues who have not fetched it](deleted-reply-lost-to-colleagues.md)
 - [`listen` with blocked output finishes printing a message after its deadline](listen-prints-late.md)
@@ -341,6 +338,7 @@ Written by `scripts/journal-index`.
 - [A second, equal message was said to be sent, and never was](equal-tip-never-sent.md)
 - [A run that had erased an expired letter hid its resend until it was restarted](erased-letter-hides-its-resend.md)
 - [An erased message was written to the disk again](erased-message-comes-back.md)
+- [One router's upkeep kept another's reader from its mail](erasing-picks-starves-a-reader.md)
 - [A newcomer's deletion under an expired roster was never carried out](erasure-under-expired-roster-is-dropped.md)
 - [Events came before the reply to `open`](events-before-open.md)
 - [Files that were kept past their date were said to be erased, and were not](expired-files-outlive-their-deletion.md)
@@ -438,6 +436,7 @@ Written by `scripts/journal-index`.
 - [A host that was full when a tip was fetched kept it for good](full-host-never-hears-of-a-fetch.md)
 - [A full host vouched for mail that it had no room for](full-host-takes-over.md)
 - [At hosts that mail had filled, the chat showed nothing](full-hosts-jam-the-chat.md)
+- [Hosts with unequal full disks stayed closed after a restart](full-hosts-never-open-again.md)
 - [Full hosts refuse all mail, and report no trouble](full-hosts-report-no-trouble.md)
 - [Hosts that could not write could not be read](full-hosts-unread.md)
 - [A peer list that was dated in the future never expired](future-peer-list.md)
@@ -493,11 +492,13 @@ Written by `scripts/journal-index`.
 - [Hosts warned from 80% full, though the guide and desks say 75%](hosts-warn-later-than-desks.md)
 - [A running host could not be removed once all hosts had nothing but their keys](hosts-with-only-keys-never-copy.md)
 - [A huge file in place of a key, a roster or a configuration exhausted the memory](huge-file-exhausts-memory.md)
+- [A router with no destination never fetched a newer network file](idle-router-never-gets-the-network-file.md)
 - [Quiet SAM streams used up the buffers of all](idle-sam-streams-stay-charged.md)
 - [Idle streams kept newcomers out, and filled the heap](idle-streams.md)
 - [Ids that begin alike make a hash table slow](ids-collide-in-hash-tables.md)
 - [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
 - [Imported keys that were lost before their first use were silently replaced](imported-key-lost-unnoticed.md)
+- [Importing lost keys ended a program that had opened its mailbox with `mailbox=True` alone](imported-keys-end-a-mailbox-program.md)
 - [An imported revocation was ignored by a machine that had renewed that reader's invitation](imported-revocation-is-ignored.md)
 - [The index's file keeps the disk after its mail has been read](index-keeps-the-disk-after-its-mail.md)
 - [`newsroom init` overwrote a folder whose root key was kept elsewhere](init-overwrites-newsroom.md)
@@ -858,11 +859,13 @@ Written by `scripts/journal-index`.
 - [After a restart, a resend of unread mail filled the mailbox](restart-and-resend-fill-the-mailbox.md)
 - [While one host was down, a restart of another's router closed the group](restart-beside-a-dead-host.md)
 - [A hidden router could draw a new guard as it restarted, though all four of its own answered](restart-draws-a-guard.md)
+- [Half of a split group forgot in a restart that it had served](restart-forgets-a-farewell.md)
 - [A client that restarts gets no long answers, while those for its earlier run are stuck](restarted-client-gets-no-answers.md)
 - [A restore into the old folder was corrupted by the old journal](restore-beside-a-journal.md)
 - [An upload resumed on a later visit only if every host answered](resume-needs-every-host.md)
 - [A `get` that was resumed after an upgrade saved a stump as a whole file](resumed-get-saves-a-stump.md)
 - [A tip that was sent again after a kill did not become the last word](resumed-tip-not-last-word.md)
+- [A host resumed on a copy of its disk that lacked files](resumes-on-a-copy-with-fewer-chunks.md)
 - [On a congested line, retries for peers that are away get streams to others refused](retries-crowd-out-new-streams.md)
 - [After a start without a line, the next try was refused](retry-refused-after-no-line.md)
 - [A desk that came back while a host was down let the hosts erase a colleague's unread tip](returning-desk-releases-colleagues-tip.md)
@@ -986,6 +989,7 @@ Written by `scripts/journal-index`.
 - [At a start, a small mailbox waited for the check of a large one](small-mailbox-waits-for-large.md)
 - [Where long packets vanish, a failed message is blamed on the peer](small-mtu-is-blamed-on-the-peer.md)
 - [Print under a point became a smear](small-print-is-unreadable.md)
+- [A one-copy mailbox did not notice that its disk had gone back to a snapshot](snapshot-gives-no-warning.md)
 - [A host resumed on a snapshot from the middle of a write, and lost that mail](snapshot-in-mid-write-resumes.md)
 - [The UDP socket does not notice a capped buffer, or a card that refuses runs](socket-ignores-what-the-kernel-says.md)
 - [SOCKS and `browse` ignored an invitation that its site had not signed](socks-ignores-a-forged-invitation.md)
@@ -1019,6 +1023,7 @@ Written by `scripts/journal-index`.
 - [With a third of the CPU that they need, routers accept messages and let them time out](starved-routers-accept-and-time-out.md)
 - [Reading a router's status changed what it did](status-changes-the-run.md)
 - [A steady but slow reader had accepted messages fail, with no fault](steady-reader-fails-its-stream.md)
+- [An upload to a reader of 500 bytes a second was reset](steady-slow-reader-is-reset.md)
 - [A draft that was typed without a pause was not kept](steady-typing-unsaved.md)
 - [`publish` hid stored mail with a step that had been signed after a wrong date](step-forgets-retention.md)
 - [While a bridge was stopped or full, its site logged its users](stopped-bridge-logs-its-users.md)
@@ -1028,6 +1033,7 @@ Written by `scripts/journal-index`.
 - [Floodfills told any stranger the address of each router that started](strangers-as-diallers.md)
 - [A full quota for strangers hid a member's removal, and a block lifted the quota](strangers-quota-and-groups.md)
 - [Strangers could take all of a mail host's watches](strangers-take-all-watches.md)
+- [A connection that had forgotten a label changed it, or gave it to another stream](stream-changes-its-label.md)
 - [A message timed out although three later ones got through](stream-misses-last-route.md)
 - [Streams that began during an outage of the floodfills time out, while newer ones pass](streams-wait-while-newer-pass.md)
 - [A stuck message did not look its peer up every five seconds](stuck-message-no-lookup.md)
@@ -1080,6 +1086,7 @@ Written by `scripts/journal-index`.
 - [A reader at another router was shown a stream with a hole, and its ack erased what was missing](twin-reader-skips-a-message.md)
 - [Two routers each erased the other's copy of a message](twins-erase-each-others-copy.md)
 - [An ack erased another router's stream with the same label](twins-labels-collide.md)
+- [A mailbox's handler and its sender waited for each other](two-bots-wait-for-each-other.md)
 - [Of two `newsroom` commands at once, one undid the other's removal](two-commands-undo-a-removal.md)
 - [Two disks that lacked a waiting tip had the third erase it](two-disks-outvote-an-unfetched-tip.md)
 - [Two guards whose builds all failed kept a source from drawing a third](two-failing-guards-stop-a-source.md)
@@ -1094,6 +1101,7 @@ Written by `scripts/journal-index`.
 - [A personal router said "not found" without asking its cards](unasked-cards-false-denial.md)
 - [A tip without a receipt was shown after the next one](unconfirmed-tip-shown-last.md)
 - [Strangers captured a router whose bootstrap peers were silent](uninvited-peers.md)
+- [A library's later messages were shown before one that had failed as `unknown`](unknown-message-is-overtaken.md)
 - [An unlisted router's address could be called offline while it was online](unlisted-address-is-not-found.md)
 - [A desk that an earlier version made, and never opened, warns falsely of lost mail](unopened-desk-warns-after-upgrade.md)
 - [A keyed message that was shown while the hosts were full could come again after its ack](unpinned-copy-comes-again.md)

@@ -14,6 +14,7 @@ Written by `scripts/journal-index`.
 - [Matching an answer to its question](answers-through-drops.md)
 - [Finding a destination from a hash](apps-aliases.md)
 - [Byte streams: credit, and when to say "connected"](apps-byte-streams.md)
+- [Arbiters for hosts that have no room to catch up](arbiters.md)
 - [Backing off from dead leases](backing-off-from-dead-leases.md)
 - [What a bridge tells its operator](bridge-status.md)
 - [Bridges: link packets in WebSockets, behind an ordinary site](bridges.md)
@@ -132,6 +133,7 @@ Written by `scripts/journal-index`.
 - [A router's CPU and memory, with the options that ship](router-cpu-and-memory.md)
 - [A router's footprint: one thread, the quick compiler and a shared start-up cache](router-footprint.md)
 - [A mailbox's index is a B+ tree with sealed pages](sealed-index.md)
+- [A library's streams to one peer form a series](series-of-streams.md)
 - [`share` and `get`: files from one person to another](share-and-get.md)
 - [Short names, and a secure context for sites](short-names.md)
 - [Backups that a bootstrap peer signs](signed-peer-lists.md)

@@ -30,3 +30,10 @@ At `8c850001`.
 Its floodfills were ready in 7 to 25 s at first, and the other routers, which start last, in 45 to 125 s. Three machines whose hosts withheld a quarter or more never caught up from forming.
 
 Two things were the product's own. The hot addresses refused load for which they had the CPU. And while two of them were down, lookups took 27,000 requests a second, and a quarter of all bytes.
+
+## The second
+
+At `b205cc68`, with the same scenario and times, on 72 machines, of which seven lose power and three of those their disks. Since the first, routers rest by another rule, a hot address holds nobody back while its thread has time, it gets the optimising compiler, and lookups of a dead one are cheaper.
+
+**The question:** on machines that are no fuller than the full run's, do the promises hold?
+**The prediction:** calm machines are 65% busy, and the hot addresses refuse nothing while calm. Under a twentieth of the restarts miss 45 s, all of them in the partition. Promises 1, 2, 3 and 5 hold, and no online address is denied.
