@@ -11,6 +11,7 @@ import static org.hollowmere.mail.box.MailStore.Verdict.SAFE;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +21,11 @@ import org.hollowmere.mail.box.Storage;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.mail.file.OneCopyStorage;
 import org.hollowmere.mail.file.Scratch;
+import org.hollowmere.mail.file.SnapshotWitness.Memories;
 import org.hollowmere.mail.file.SpoolingStorage;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.store.FakeBootMemory;
+import org.hollowmere.store.platform.BootMemory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +35,7 @@ class SpoolTest {
     private CompletableFuture<Boolean> isChecked = new CompletableFuture<>();
     private DataDirectory directory;
     private Path file;
+    private Memories memories = Memories.NONE;
 
     @BeforeEach
     void makeFile(@TempDir Path root) throws Exception {
@@ -124,7 +129,26 @@ class SpoolTest {
     }
 
     @Test
-    void alsoIfAnotherTakesItsPlace() throws Exception {
+    void andASnapshotFromBeforeThereWasOne() throws Exception {
+        var ofMachine = new HashMap<Path, BootMemory>();
+        memories = it -> ofMachine.computeIfAbsent(it, _ -> new FakeBootMemory());
+        OneCopyStorage.delete(leaveASpool());
+
+        assertThat(isRestoredOnThisMachine()).isTrue();
+    }
+
+    @Test
+    void butNotOneThatHasBeenEmptied() throws Exception {
+        var ofMachine = new HashMap<Path, BootMemory>();
+        memories = it -> ofMachine.computeIfAbsent(it, _ -> new FakeBootMemory());
+        leaveASpool();
+
+        assertThat(isRestoredOnThisMachine()).isFalse();
+        assertThat(isRestoredOnThisMachine()).as("at the next start").isFalse();
+    }
+
+    @Test
+    void aLostOneIsNoticedAlsoIfAnotherTakesItsPlace() throws Exception {
         Files.delete(leaveASpool());
 
         try (MailStore store = openSlowly()) {
@@ -156,6 +180,12 @@ class SpoolTest {
         return SpoolingStorage.spoolOf(file);
     }
 
+    private boolean isRestoredOnThisMachine() throws StorageFailure {
+        try (Storage storage = SpoolingStorage.withLeftSpool(file, memories, OneCopyStorage.open(file, QUOTA, false))) {
+            return storage.continuity().restored();
+        }
+    }
+
     private Continuity continuityAfter(Placement opening) throws Exception {
         var files = new MailFiles(directory, QUOTA, new NothingOld(), _ -> {});
         try (Storage storage = files.openOneCopy(files.plan("box", opening)).file()) {
@@ -164,7 +194,7 @@ class SpoolTest {
     }
 
     private MailStore openSlowly() throws StorageFailure {
-        return Mail.open(SpoolingStorage.open(file, QUOTA, Duration.ZERO, () -> {
+        return Mail.open(SpoolingStorage.open(file, QUOTA, memories, Duration.ZERO, () -> {
             isChecked.join();
             return OneCopyStorage.open(file, QUOTA, false);
         }));
