@@ -6,8 +6,8 @@ from collections.abc import Iterator
 
 from hosts import Client, Place
 from judge import Broken
-from records import BALLOT, ERASED, IN, Key, merge
-from routers import File, Reader, Writer, sweep
+from records import BALLOT, ERASED, IN, SETTLED_DAYS, Key, merge
+from routers import File, Reader, Writer, join_labels, sweep
 from world import World
 
 
@@ -35,6 +35,11 @@ class Story(World):
     def without(self, *hosts: int) -> None:
         places: list[Place] = [0, "sender"]
         self.cuts = {(place, host) for place in places for host in hosts}
+
+    def meet_first(self, by_drop: bool) -> None:
+        """The next connection does. Its number decides, and the last one's leaving takes a tick."""
+        self.leave(0)
+        self.clock += (self.clock + 1 + by_drop) % 2
 
     def read(self, credit: int = 99) -> Reader:
         reader = self.connect(0)
@@ -88,7 +93,59 @@ def lone_letter_escapes_its_ack() -> None:
     first = s.read()
     s.without(0)
     s.ack_last(first, s.read())
+    s.without()
+    s.read()
+    s.day += SETTLED_DAYS
+    s.without(0)
+    s.ack_last(first, s.read())
+    s.judge.check(s.judge.final, "never confirmed", "the ack")
     s.expect(0)
+
+
+def an_ack_beyond_the_end_spares_later_mail() -> None:
+    s = Story()
+    s.post("a", None)
+    s.acknowledge_beyond(s.read(), s.streams["a"], 99)
+    s.settle()
+    s.post("a", None)
+    s.expect(1)
+
+
+def an_ack_finds_what_another_router_has_just_shown() -> None:
+    s = Story()
+    on = s.connect(1)
+    s.settle(on)
+    s.post("a", None)
+    s.acknowledge(on, first := s.read(), s.judge.showings[first][-1])
+    s.settle()
+    s.expect(0)
+
+
+def what_follows_a_resend_waits_behind_an_ack() -> None:
+    s = Story()
+    s.post("first", "k")
+    s.streams["again"] = Writer(s, 0, False)
+    s.post("again", "k")
+    s.post("again", None)
+    s.meet_first(by_drop=True)
+    first = s.read()
+    s.ack_last(first, first)
+    s.post("again", None)
+    s.meet_first(by_drop=False)
+    s.expect(2)
+
+
+def a_resend_waits_for_an_original_that_waits() -> None:
+    s = Story()
+    s.post("first", "k1")
+    s.read()
+    s.leave(0)
+    for stream, keys in (("one", ("k1", "k2")), ("other", ("k2", None))):
+        s.streams[stream] = Writer(s, 0, False)
+        s.post(stream, *keys)
+    s.meet_first(by_drop=False)
+    shown = [it[2] for it in s.judge.showings[s.read()]]
+    s.judge.check(shown[:2] == ["k1", "k2"], "out of order", shown)
 
 
 def late_ack_leaves_a_resend() -> None:
@@ -178,6 +235,18 @@ def a_move_is_paused_for_days() -> None:
     s.expect(3)
 
 
+def the_end_of_a_move_has_no_reply() -> None:
+    s = Story()
+    file, mover = File(s), Writer(s, 0, False)
+    s.start(mover, file.move(mover))
+    s.settle()
+    s.without(1, 2)
+    s.wake()
+    s.settle()
+    file.read_and_acknowledge()
+    s.expect(3)
+
+
 def hide_a_labels_use(*keys: Key) -> Story:
     """An old ack then seems to name, by two hosts' word, the first of a second stream's messages."""
     s = Story(liar=True)
@@ -206,6 +275,37 @@ def what_follows_is_shown_under_another_label() -> None:
     s.judge.has_seen_all(reader)
     s.sweep()
     s.expect(2)
+
+
+def labels_are_joined_during_a_listing() -> None:
+    """Host 1 answers before it has the joined record, and host 0 once it has copied the tombstone and no more."""
+    s = Story(liar=True)
+    s.without(1)
+    first = s.read()
+    s.answer(first, "q", None)
+    s.settle(first)
+    s.ack_last(first, first)
+    joiner = Client(s, 0)
+    s.start(joiner, joiner.read_facts())
+    s.settle()
+    s.without(0)
+    s.answer(s.read(credit=0), "q", None)
+    on = s.read(credit=0)
+    s.without()
+    s.acknowledge(on, first, s.judge.showings[first][-1])
+    late = [it for it in s.packets if it[1] is s.hosts[0]]
+    s.packets = [it for it in s.packets if it not in late]
+    s.settle()
+    s.without(0)
+    s.start(joiner, join_labels(joiner))
+    s.settle()
+    for rid, record in s.hosts[1].store.items():
+        if record[0] == ERASED:
+            merge(s.hosts[0].store, rid, record)
+    s.without()
+    s.packets += late
+    s.settle()
+    s.expect(1)
 
 
 def an_id_needs_no_third_host() -> None:
@@ -292,6 +392,7 @@ STORIES = [
     a_pick_is_erased_during_a_listing,
     a_copy_shown_alone_gives_its_name_to_the_others,
     picks_wait_for_each_other,
+    labels_are_joined_during_a_listing,
     an_id_needs_no_third_host,
     a_key_outlives_its_letter,
     a_liar_hides_that_a_label_was_used,
@@ -299,12 +400,17 @@ STORIES = [
     liar_splits_an_election,
     liar_and_full_host_hide_a_letter,
     lone_letter_escapes_its_ack,
+    an_ack_beyond_the_end_spares_later_mail,
+    an_ack_finds_what_another_router_has_just_shown,
+    what_follows_a_resend_waits_behind_an_ack,
+    a_resend_waits_for_an_original_that_waits,
     late_ack_leaves_a_resend,
     ack_beyond_a_gap_spares_the_resend,
     false_gap_after_acked_letter,
     full_disks_hold_back_keyed_mail,
     an_unanswered_ack_is_lost,
     a_move_is_paused_for_days,
+    the_end_of_a_move_has_no_reply,
 ]
 
 

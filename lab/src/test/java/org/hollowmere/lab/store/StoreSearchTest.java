@@ -65,6 +65,7 @@ class StoreSearchTest {
         return switch (System.getProperty("stories", "")) {
             case "retired-twins" -> RandomStory.drawWithTwinsRetired(seed);
             case "boot-memory" -> RandomStory.drawWithBootMemory(seed);
+            case "cramped" -> RandomStory.drawWithCrampedHosts(seed);
             default -> RandomStory.draw(seed);
         };
     }
@@ -80,6 +81,17 @@ class StoreSearchTest {
         assertThat(EnumSet.complementOf(EnumSet.of(Judge.Rule.RUNS, Judge.Rule.WARNED, Judge.Rule.HANDED_OVER)))
                 .map(Judge.Rule::name)
                 .isSubsetOf(checked);
+    }
+
+    @Test
+    void norDoStoriesInWhichTwoHostsLackTheRoomToCatchUp() throws Exception {
+        var checked = new HashSet<String>();
+        for (int i = 1; i <= 40; i++) {
+            Log log = StoryRun.run(Seeds.of(i), RandomStory.drawWithCrampedHosts(Seeds.of(i)));
+            assertThat(log.findings()).as("seed " + Seeds.of(i)).isEmpty();
+            checked.addAll(log.counts().keySet());
+        }
+        assertThat(checked).contains(Judge.WITH_ARBITER);
     }
 
     /** Drawn stories hardly ever come to this, and without it nothing shows that two answers must name each other's runs. */
@@ -191,6 +203,20 @@ class StoreSearchTest {
         steps.add(new Step.Heal());
         steps.add(new Step.Wait(100_000));
         Log log = StoryRun.run(seed, steps);
+        assertThat(log.findings()).isEmpty();
+        assertThat(log.counts()).containsKey(Judge.SPLIT_TOLD).doesNotContainKey(Judge.SPLIT_UNTOLD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3, 4})
+    void alsoIfTheOlderHalfHasRestartedAndServedNobodySince(long seed) throws Exception {
+        var steps = new ArrayList<Step>(OLDER_HALF_CONFIRMS);
+        steps.add(new Step.HaveBootMemory());
+        for (int machine = 0; machine < 2; machine++)
+            Collections.addAll(steps, new Step.Stop(machine, Step.Disk.INTACT), new Step.Start(machine));
+        Collections.addAll(steps, new Step.Wait(60_000), new Step.Heal(), new Step.Wait(100_000));
+        Log log = StoryRun.run(seed, steps);
+
         assertThat(log.findings()).isEmpty();
         assertThat(log.counts()).containsKey(Judge.SPLIT_TOLD).doesNotContainKey(Judge.SPLIT_UNTOLD);
     }
