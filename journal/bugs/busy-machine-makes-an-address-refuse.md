@@ -20,4 +20,6 @@ Later messages of a stream waited 8 to 19 s to be accepted, and newcomers failed
 **Not shown** on one machine. With 32 real routers on five full cores, the hot thread was either truly full, or its tunnels had no queue when the old code ran.
 In one run of the new code they had queues for 10 s, with the thread 41 to 51% busy, and the address paused and barred nobody.
 
+In [the next rehearsal](../measurements/rehearsal-with-hot-addresses.md) no message failed before the first fault. Its machines were only 54% busy, and it had other cures, so that does not prove this one.
+
 **It costs** a later start: a thread that becomes too slow is known to be full only at its next report, within a second.

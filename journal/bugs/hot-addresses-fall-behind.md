@@ -7,8 +7,10 @@
 
 **Mended up to twice its capacity** by [granting turns to a crowd](../decisions/granting-turns-to-a-crowd.md), by [making its callers share them](../decisions/callers-share-their-turns.md), and by [a cure in the router's loop](long-turn-invents-a-queue.md). Those entries have the real runs, and why they differed from simulated ones.
 
-It stays open for a thread that becomes many times slower at once. What its streams have accepted before they hear of that is more than it can do in 45 s. In simulation, at five times its capacity 121 of 145,153 messages time out, and it confirms 54% of what it could.
-At ten times 3,037 do, it confirms 18%, it loses four tunnels, and promise 5 breaks.
+[Closing the address until it has read its backlog](../decisions/closing-a-full-address.md) then took five times its capacity from 5% of what it could confirm to 85% or more, and keeps promise 5 and every tunnel at ten times.
+
+It stays open for a thread that becomes ten times too slow at once. In three simulated runs it confirmed 33 to 59% of what it could, and 0, 221 and 449 of about 145,000 messages timed out.
+At five times, 133 did in one run, whose address had only small tunnels. That case has no test.
 
 With grants alone, the real squeeze was run three times side by side, at 4e819863, on eight cores each, which reached 97% busy. Each run offered 247,825 messages. The figures of b664abbb are from earlier runs, and were not taken in turn with these.
 

@@ -46,9 +46,19 @@ Goodput is over capacity, from 30 to 60 s after the onset. About 145,000 message
 
 Changes that share a row were not measured by themselves. With a hot router that is no floodfill and nothing else changed, the runs gave 43%; 149; 2 and 29%; 2,065; 8.
 
-These seeds were not used for tuning, apart from the two that are marked.
+These are all the runs of the last code. The marked seeds had been looked at before its last change, and the others were new. The checker found promise 5 kept in each, and no tunnel was lost.
 
-RESULTS
+| offered, over capacity | seeds | goodput over capacity | timed out |
+| --- | --- | --- | --- |
+| 1 | 843 (marked); 854 | 95%; 88% | 0; 0 |
+| 2 | 851; 857 | 105%; 101% | 0; 0 |
+| 5 | 852; 856 | 85%; 95% | **133**; 0 |
+| 10 | 841 (marked); 853; 855 | **59%; 50%; 33%** | 0; **221; 449** |
+
+Messages that have waited share packets, which is how goodput passes 100%.
+
+Real: in [a rehearsal with 6,400 routers](../measurements/rehearsal-with-hot-addresses.md), five addresses each took 2,000 messages a second, and none failed before the first fault. That run had other changes too, and quieter machines.
+The real squeeze of [the last decision](callers-share-their-turns.md) needs eight quiet cores, and was not run again. On five it was not calm before the squeeze, and so told nothing.
 
 ## Wrong guesses, and what lost
 
@@ -59,6 +69,7 @@ RESULTS
 - **The lag as the queue.** It says how long the socket has not been empty, which for a full thread that keeps up is for ever. At its capacity the address stopped its grants every five to ten seconds, and refused 9% of its messages. It now refuses none (seed 843).
 - **Leaving out the worst tunnels** keeps a few slow relays from closing the address, but then new work passed their backlog. That is the fifth row, and the sixth mends it.
 - **Keeping a refused stream's END from the address** (2d86b766) saved it 300 datagrams a second for 12 s. But it then granted turns to streams that had gone, and at ten times confirmed 54% in place of 64%.
+- **Keeping small tunnels while the thread is full.** Seed 852's address had mostly small tunnels, and retired 13 at once when it got large ones. Keeping them timed out 284 messages in place of 133.
 
 ## What it costs
 
@@ -69,6 +80,7 @@ RESULTS
 
 ## What is left
 
-- **At ten times, goodput misses 80%.** For the first 12 s the thread reads mostly pings, repeats and probes from the neighbours whose tunnels it relays. Then 5,000 streams give up together, and their ENDs take nearly half of its cells for 12 s. After that it confirms about 90%.
+- **At ten times, goodput misses 80%, and up to 0.3% of the messages time out.** For the first 12 to 18 s the thread reads mostly pings, repeats and probes from the neighbours whose tunnels it relays. Then 5,000 streams give up together, and their ENDs take nearly half of its cells for 12 s. After that it confirmed about 90%, in the runs that had caught up.
+- An address that has only small tunnels times some messages out at five times too. Its gateways refuse over 500 datagrams a second for a minute.
 - At twenty times, what is accepted before any word can come is more than 45 s of the thread.
 - Waiting for a turn is still a second wait beside admission's, and no rule that refuses has a counter.
