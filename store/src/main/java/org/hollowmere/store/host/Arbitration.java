@@ -3,7 +3,9 @@ package org.hollowmere.store.host;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.store.group.Run;
 import org.hollowmere.store.group.View;
 import org.hollowmere.store.protocol.Standing;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Arbitration {
     private final View view;
+
+    /** By their own last word in this view. */
+    private final Set<Address> catchingUp = new HashSet<>();
 
     /** The hosts that have said that they have no room to catch up from this one. */
     private final Set<Address> lackingRoom = new HashSet<>();
@@ -36,8 +41,13 @@ final class Arbitration {
     void onHeard(Address peer, Standing standing, boolean lacksRoom) {
         if (!standing.view().equals(view) || view.runOf(peer).isEmpty()) return;
 
-        if (standing.state() != Standing.State.CATCHING_UP) lackingRoom.remove(peer);
-        else if (lacksRoom) lackingRoom.add(peer);
+        if (standing.state() == Standing.State.CATCHING_UP) {
+            catchingUp.add(peer);
+            if (lacksRoom) lackingRoom.add(peer);
+        } else {
+            catchingUp.remove(peer);
+            lackingRoom.remove(peer);
+        }
     }
 
     /** For a host that serves. One that caught up in an earlier view may lack what the other two have confirmed since. */
@@ -62,14 +72,22 @@ final class Arbitration {
         }
     }
 
-    /** What an arbiter tells clients. It does not name the third host's run, and so matches only its primary. */
+    /**
+     * What an arbiter tells clients. It does not name the third host's run, and so matches only its primary. That one may lie, so
+     * the third must be catching up by its own word, and the break is no earlier than this host's start, as an honest primary's is.
+     */
     Optional<Standing> shown(Address self, Standing own) {
         Address partner = primary;
         if (partner == null || own.state() != Standing.State.CATCHING_UP) return Optional.empty();
 
-        View named = view.withUnstarted(
-                run -> !run.host().equals(self) && !run.host().equals(partner));
-        return Optional.of(new Standing(named, Standing.State.SERVING, primarysBreak, false, false, own.percentFull()));
+        Predicate<Run> isThird = run -> !run.host().equals(self) && !run.host().equals(partner);
+        if (!view.runs().stream().filter(isThird).map(Run::host).allMatch(catchingUp::contains))
+            return Optional.empty();
+
+        long since =
+                Math.max(primarysBreak, view.runOf(self).map(Run::startedAt).orElse(0L));
+        return Optional.of(new Standing(
+                view.withUnstarted(isThird), Standing.State.SERVING, since, false, false, own.percentFull()));
     }
 
     private boolean isGroupClosed() {
