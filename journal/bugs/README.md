@@ -548,6 +548,7 @@ Written by `scripts/journal-index`.
 - [After a stalled sync on a full disk, a mailbox refused all mail](late-batch-blocks-a-full-disk.md)
 - [A mailbox kept a message that it had stored too late, if it was killed before the undo](late-batch-outlives-a-crash.md)
 - [A mailbox showed a message that it had stored too late, if the undo failed](late-batch-outlives-an-error.md)
+- [A fast transfer stands still for seconds, though nothing was lost](late-datagrams-stall-a-transfer.md)
 - [A router that was frozen just before a write handed a message over late](late-hand-over.md)
 - [Three liars that answered last kept the time in doubt](late-liars-renew-the-doubt.md)
 - [A line that came up just after a start showed the router to many relays](late-line-shows-a-start.md)

@@ -22,3 +22,7 @@ Checking the table, merging lists of relays and answering every other floodfill'
   Churn had killed the prober of each of the three pairs. So nothing is known of whether they could be reached.
 
 The benchmark now takes a prober that the plan leaves alone (`PlanTest.aMachineThatReturns…`). It is still on the same machine, since no other knows of the return.
+
+## With a table of 3,840
+
+In [the latest rehearsal](../measurements/rehearsal-with-hot-addresses.md#the-second), 227 of 2,065 missed it. 177 were on a machine whose host withheld up to two thirds of its time. The other 50 had empty disks, and met a partition. The two sound machines that kept their disks had none.

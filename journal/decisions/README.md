@@ -19,6 +19,7 @@ Written by `scripts/journal-index`.
 - [What a bridge tells its operator](bridge-status.md)
 - [Bridges: link packets in WebSockets, behind an ordinary site](bridges.md)
 - [A busy relay: fewer passes of the cipher, and runs for the kernel](busy-relay.md)
+- [Byte streams in one flight](byte-streams-in-one-flight.md)
 - [A full address's callers share their turns](callers-share-their-turns.md)
 - [Capacity counts for more only where a liar gains no end](capacity-weights.md)
 - [Catching up while mail arrives](catching-up-under-load.md)

@@ -37,3 +37,63 @@ At `b205cc68`, with the same scenario and times, on 72 machines, of which seven 
 
 **The question:** on machines that are no fuller than the full run's, do the promises hold?
 **The prediction:** calm machines are 65% busy, and the hot addresses refuse nothing while calm. Under a twentieth of the restarts miss 45 s, all of them in the partition. Promises 1, 2, 3 and 5 hold, and no online address is denied.
+
+**It was calm at the floor, outlasted the loss of a tenth on sound machines, and broke three promises on starved ones,** for 125 core-hours. The seed was 9102. The power went from 71 to 119 s, and Asia was cut off from 201 to 261 s.
+No hot address lost power, but one was in Asia. There were half as many machines again, so **this does not show what the changes gained by themselves.**
+
+| | first | second |
+| --- | --- | --- |
+| the calm machines: busy; withheld by their hosts | 82%; 15% | 54%; 9% |
+| forming, s: p99, the slowest | 122, 256 | 24, 48 |
+| calm, all addresses: median, p99, ms | 9,896, never | **773, 1,876.** The floor's are 836 and 1,555 |
+| calm: failed | 150,266 of 419,435 | **0 of 494,424** |
+| a hot address's router, at 2,000 messages a second | refused most | 28 to 46% of a core, and 61 to 82% while it compiles |
+| after the loss, until the cut: failed, of those that are not hot; hot | | 12 of 326,592; 8,558 of 944,501, at two addresses |
+| the same: the worst ten seconds' p99 | never | 7.9 s, until one hot address began to refuse |
+| from the cut on: failed | | 119,993 of 1.1 million. The median was 10 s for 20 s |
+| the busiest floodfill, over the mean | 115 | 11, where a keeper has 3 |
+| promise 1 | 16 late outcomes | 1, after 60.1 s |
+| promises 2 and 3 | kept | kept, in 31 million records and 790,000 lookups |
+| promise 4 | 1,401 of 2,634 missed it | 227 of 2,065. The median took 16 s |
+| promise 5 | 39 | 3, all at one router |
+| online addresses that were called offline | 166 | 19,231, nearly all of that router's hot address |
+
+### Where the time went
+
+| phase | machines | half | 90% | last |
+| --- | --- | --- | --- | --- |
+| addresses ready, s from the first start, with a ramp of 160 | 72 | 167 | 169 | 186 |
+| calm: the p99 of a machine's messages, s | 72 | 1.69 | 1.88 | 2.97 |
+| the survivors' waits are calm again, s from the first loss | 65 | 0 | 50 | 80 |
+| the same, from the cut | 61 | 30 | 80 | 90 |
+
+The last three leave out hot addresses.
+
+| percent of the cores' time, until 90% had finished | forming | calm | after the loss | after the cut |
+| --- | --- | --- | --- | --- |
+| computing | 41 | 27 | 31 | 45 |
+| sending: system calls and interrupts | 14 | 17 | 20 | 23 |
+| waiting for the disk | 0.2 | 0.1 | 0.0 | 0.0 |
+| withheld by the host | 6 | 9 | 9 | 8 |
+| idle | 39 | 46 | 40 | 24 |
+
+A typical calm message took 773 ms: 681 of distance, 73 at its 14 stops, and 19 of all else. The slowest hundredth took 2,984: 718 of distance, 677 at the stops, 492 to be accepted, and 428 for resends.
+
+### Why the last ones were last
+
+| what broke | where | what that machine had |
+| --- | --- | --- |
+| the late outcome | 3 | Its host withheld 62 to 71% for those 15 s, and the router ran under `nice` |
+| 177 restarts | 2 | 35 to 68% withheld, until after its last start |
+| 50 restarts | 48, and four on 11 and 35 | Empty disks, so each start checked the whole table. They fell in the cut or the 45 s before it, and 48 was 95% busy |
+| promise 5, and most denials | 67 | A hot address. From 125 s the machine was nearly full, and from 185 s its host withheld 25 to 50%. It was then cut off too. Its router got 2 to 6% of a core, and was out of reach until a minute after the cut had ended |
+| 1,300 refusals, at 90 s | 16 | A hot address, on a machine that was 80% busy. Not traced |
+
+**The prediction** was right about the calm. It was wrong about the promises, since it left out that some hosts withhold most of a machine for a minute. Those are faults that the run does not record, and the checker rightly does not excuse them.
+
+**What is the product's own.**
+
+- A cut of 15% makes 26,000 builds a second for ten seconds, most through dead hops, and every hot address refuses a sixth to a third of its load for half a minute or more.
+- Addresses were still denied during the cut and after it, [which had seemed cured](../bugs/not-found-in-a-partition.md).
+
+**The gate for a run at full size is not passed.** Its machines would have 156 routers each, where these had 89.
