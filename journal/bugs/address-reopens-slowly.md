@@ -14,4 +14,4 @@ It then closes, or nearly. Once it has time again, grants grow from ten a second
 **Tried.** Nothing.
 
 **To try.** Start the grants again from the rate that was served before, divided by the thread's use, and let the share go back to what it was if the queue is gone within seconds.
-Both can overshoot: [grants that grow fast swing](../decisions/closing-a-full-address.md) at twice the capacity.
+Both can overshoot.
