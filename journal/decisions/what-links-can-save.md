@@ -133,6 +133,8 @@ The price is the CPU that those rests saved. A router in a container whose quota
 
 ## Two hard cases that remain
 
+Both cures were [tried later](who-rests.md), and the second was built.
+
 **A few late routers slow every repair.** In the fourth rehearsal, which was real, Asia was cut off, and the other regions' messages had a p99 of 18 to 28 s for half a minute.
 These are builds of routers that were not cut off, in those 30 s, and their tunnels that had a hop in Asia. The first column is from a third of the history. The others are
 `everyday --routers 300 --duration 70 --set floodfill_share=0.48 --set warmup_s=60 --seed 9501` with a `partition` of `region:asia` at 30 s, and then also a `degrade` of 3% by a `delay_ms` of 1,500.

@@ -1,0 +1,36 @@
+# The stops on crowded machines, and storms among 1,000 and 1,300 routers
+
+2027-01-10. All **real**. It asks where [the 281 ms at a message's stops](where-the-time-goes.md#single-messages) went, and measures [the new rests](../decisions/who-rests.md).
+
+A *storm* is `chrt --batch 0 ./hollowmere bench scenarios/everyday.json --routers N --ramp N/8 --duration 200 --set warmup_s=50`, with
+`--set 'events=[{"at_s":60,"kind":"kill","share":0.1,"over_s":30,"back_after_s":30}]'`, on 32 quiet virtual cores of an AMD EPYC.
+
+## Where the waits were
+
+`7126461e` is `d85ab1c3` with a stamp in each packet of 300 bytes or more. These two storms were traced, and ran for 170 s. No message failed.
+
+| | 1,000, seed 11011: calm | the deaths | the returns | 1,300, seed 11012: calm | the deaths | the returns |
+| --- | --- | --- | --- | --- | --- | --- |
+| seconds | 30 to 50 | 60 to 70 | 110 to 120 | 30 to 50 | 70 to 80 | 120 to 130 |
+| median wait, ms | 730 | 849 | 924 | 730 | 1,397 | 4,867 |
+| p99 | 1,500 | 2,261 | 1,809 | 1,490 | 7,422 | 17,781 |
+| a router's mean rest, ms | 0 | 4.8 | 8.0 | 0 | 20 | 50 |
+| the rest of the router that a packet comes to | 0 | 8.1 | 12.3 | 0 | 33 | 88 |
+| a packet's wait in that router's socket | 0.5 | 4.8 | 7.3 | 0.4 | 19 | 95 |
+| and for the timer with which the benchmark sends it | 0.5 | 4.6 | 6.6 | 0.4 | 19 | 66 |
+
+**Until the cores are overfull, the time at the stops is nearly all rests.** Two things hid that.
+
+- **A machine's mean rest is not what packets meet.** Nearly half of the routers had too few packets to rest, and packets go to the others. They meet 1.5 to 1.8 times the mean.
+- **On one machine, a packet meets a rest twice.** The benchmark holds it for its distance with a timer of the sender's loop, which waits for the rest too. So a stop costs a whole rest, where it would cost half on a real network.
+  That doubles the cost of rests in these storms. It was left as it is, so that all releases are measured alike.
+
+With 1,000 routers, fourteen stops of 7 ms give the 94 ms that a typical message spent there after the first death.
+
+**That explains less of the 281 ms.** In the run of 40,000 the network between the machines added the distance, so rests counted once. A mean rest of 5 ms is then about 60 ms of a message, and waits for a core are 11.
+The other 200 were not reproduced on one machine. They may be the hosts' withheld time, and the virtual network's own programs, which took a fifth of the cores. Neither was timed for single packets.
+[A later rehearsal](rehearsal-with-hot-addresses.md) with the new rests had 73 ms at the stops, but on emptier machines.
+
+**The slowest messages.** With 1,000 routers, 285 of the 343 that took over 2 s during the deaths had met a dead tunnel, lease or floodfill. Those take two tries or more, and the rests added to each.
+With 1,300, the slowest 1% spent 11.8 s at their stops, and 2% of those over 2 s during the returns had met anything dead or had no tunnel. The cores were 97% busy, and a tenth of the packets waited over 200 ms.
+
