@@ -32,5 +32,25 @@ The other 200 were not reproduced on one machine. They may be the hosts' withhel
 [A later rehearsal](rehearsal-with-hot-addresses.md) with the new rests had 73 ms at the stops, but on emptier machines.
 
 **The slowest messages.** With 1,000 routers, 285 of the 343 that took over 2 s during the deaths had met a dead tunnel, lease or floodfill. Those take two tries or more, and the rests added to each.
-With 1,300, the slowest 1% spent 11.8 s at their stops, and 2% of those over 2 s during the returns had met anything dead or had no tunnel. The cores were 97% busy, and a tenth of the packets waited over 200 ms.
+With 1,300, the slowest 1% spent 11.8 s at their stops, and under 1% of those over 2 s during the returns had met anything dead. The cores were 97% busy, and a tenth of the packets waited over 200 ms.
 
+## Old and new, in turn
+
+One pair of storms for each size, where three were wanted. `aa91408b` has the new rests, and other changes too.
+
+| | 1,000, seed 11401: `b664abbb` | `aa91408b` | 1,300, seed 11402: `b664abbb` | `aa91408b` |
+| --- | --- | --- | --- | --- |
+| p99 of the deaths' three ten seconds, s | 2.24, 2.44, 2.13 | 1.88, **2.52**, 1.77 | 2.07, 2.93, 2.58 | 14.6, 20.2, 21.3 |
+| of the returns' | 1.68, 1.69, 1.66 | 1.58, 1.59, 1.56 | 2.13, 2.09, 2.37 | 21.8, **44.1**, 38.5 |
+| failed; violations | 0; 0 | 0; 0 | 0; 0 | **94; 2** |
+| slowest restart, s | 8.7 | 9.7 | 9.6 | **59.9** |
+| CPU that the host withheld, s | 245 | 10 | 119 | **1,832** |
+
+**Neither goal is shown to be met:** 2.0 s with 1,000, and no failure and 5 s with 1,300.
+
+- With 1,000, five of those six intervals are shorter, and the worst is not. The host withheld more from the old code, so even that may be no gain.
+  What stands in the way is the repair after a dead tunnel: with cores to spare, 200 simulated routers have 1.7 to 2.4 s in their worst ten seconds.
+- With 1,300, the new code's run was already in trouble 20 s before the first death, and its host withheld a ninth of all time. So it cannot tell a fault of the new rests from the host's doing, and it does not clear them.
+  That size is at the edge of this machine: the traced run above had the old rests and 17.8 s, and this one of `b664abbb` had 2.9. The restarts' 130 new JVMs need about 390 s of CPU within 30 s, on cores that are already over 80% busy.
+
+Four storms among 235 routers on eight cores of a busy machine changed the rule in turn (`35db3776`). Their worst ten seconds were 3.2 and 2.6 s with the new rests, and 2.3 and 3.4 with the old, which shows no difference.
