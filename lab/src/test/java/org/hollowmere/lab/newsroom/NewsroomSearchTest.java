@@ -11,6 +11,7 @@ import org.hollowmere.lab.machine.SimNetwork;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class NewsroomSearchTest {
@@ -50,6 +51,12 @@ class NewsroomSearchTest {
 
         assertThat(log.findings()).isEmpty();
         assertThat(log.lines()).anyMatch(line -> line.contains("The order of the replies"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/renewal-loses-to-an-expired-roster.md", withExceptions = AssertionError.class)
+    void aRenewalAfterAnAcceptedLossHolds() throws Exception {
+        assertThat(StoryRun.run(RandomStory.drawWithAbsences(8690)).findings()).isEmpty();
     }
 
     @Test
