@@ -4,9 +4,11 @@ Written by `scripts/journal-index`.
 
 ## Open
 
+- [After a cut, a busy address refuses callers for half a minute though it has time to spare](address-reopens-slowly.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [A busy mailbox with hosts takes minutes to open after a start](busy-mailbox-opens-slowly.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
+- [The dead stay in a large table of floodfills for over a minute](dead-floodfills-leave-slowly.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [A floodfill whose limit leaves it no room asks its tunnels to leave](floodfill-at-its-limit-sheds-tunnels.md)
@@ -171,6 +173,7 @@ Written by `scripts/journal-index`.
 - [A burst of connections to one name was told that the router was not ready](burst-to-a-name-is-not-ready.md)
 - [A router that was a little short of CPU overflowed its modem](bursts-overflow-modem.md)
 - [One gateway could fail first contacts by saying "busy"](busy-gateway-fails-first-contacts.md)
+- [On a crowded machine, an address with time to spare refuses most of its load](busy-machine-makes-an-address-refuse.md)
 - [A busy mailbox closed the streams of askers who still waited](busy-mailbox-closes-its-askers-streams.md)
 - [A site whose line was full did not notice a dead visitor](busy-site-misses-a-dead-visitor.md)
 - [Byte streams hung under heavy load and faults](byte-streams-hang-under-faults.md)

@@ -33,4 +33,4 @@ The objection to a longer memory had gone: a message to an absent address takes 
 For that long after a real mass failure, a ping to an offline address says `timeout` after 10 s, and not `not_found` after two. A cut that takes under a 32nd of a large table is still not seen.
 
 **That did not hold with 3,840 floodfills.** In [the next rehearsal](../measurements/rehearsal-with-hot-addresses.md#the-second) readers were told `not_found` all through a cut of 15%, and from its end on. So they and the replicas took their tables to be steady.
-Probably the dead leave so large a table too slowly to count as a fall: an answer has room for a tenth of the buckets, and builds went on meeting dead hops for the whole minute. The tables' sizes were not recorded, so that is inferred. Record them in a simulated cut of that size first.
+The dead [leave so large a table too slowly](dead-floodfills-leave-slowly.md) to count as a fall within the first minute.

@@ -29,6 +29,7 @@ Written by `scripts/journal-index`.
 - [A messenger on drops](chat.md)
 - [`./check` runs named steps](check-in-steps.md)
 - [Libraries for Python and Node, and a router inside a Java application](client-libraries.md)
+- [A full address closes until it has read its backlog](closing-a-full-address.md)
 - [Closing the log of a mailbox's earlier run](closing-a-writers-log.md)
 - [The optimising compiler, once a router is busy](compiler-on-demand.md)
 - [Congestion control above the links](congestion-control.md)
