@@ -53,4 +53,7 @@ One pair of storms for each size, where three were wanted. `aa91408b` has the ne
 - With 1,300, the new code's run was already in trouble 20 s before the first death, and its host withheld a ninth of all time. So it cannot tell a fault of the new rests from the host's doing, and it does not clear them.
   That size is at the edge of this machine: the traced run above had the old rests and 17.8 s, and this one of `b664abbb` had 2.9. The restarts' 130 new JVMs need about 390 s of CPU within 30 s, on cores that are already over 80% busy.
 
+`aa91408b` then ran the seed 11402 again, alone on another such machine, whose host withheld 223 s. No message failed and no promise broke. The worst ten seconds had 4.8 s, and the slowest restart took 22.6 s, where the aim is 20.
+That machine was 76 to 84% busy before the deaths, against 61 to 71 for `b664abbb`. **Both runs of the new code are worse than the one of the old**, and whether the code or the machines made that difference is not known.
+
 Four storms among 235 routers on eight cores of a busy machine changed the rule in turn (`35db3776`). Their worst ten seconds were 3.2 and 2.6 s with the new rests, and 2.3 and 3.4 with the old, which shows no difference.
