@@ -20,3 +20,5 @@ Only 10682 was traced. One stream sent nothing for 12 s while newer ones to the 
 
 **Since then** [five causes](../decisions/one-admission.md#bursts-to-and-from-128-kbits) have been cured, with `BurstsTest.aHundredNewStreamsToANarrowDownlink` and two tests in `PeerAllowanceTest`. The seeds above no longer name the same runs.
 Long messages to 128 kbit/s still take up to 44 of their 45 s, so it stays open.
+
+At 433b07b2, one of the 60 seeds from 84000 failed, as it does at 8c850001. In 84031, three messages to live addresses among 3,000 offline ones timed out, on 500 kbit/s.
