@@ -109,3 +109,5 @@ It helps, but is no cure, and would slow the start of every upload in a quiet ne
 - Before any surge, 30 kB/s of chat makes the ends send 105 kB/s, and the three mail hosts as much again. Several relays are then full already.
 
 **To try next.** Find what the hosts send. Spreading the trials at random [has been tried, and lost](../decisions/one-admission.md#the-surge-1). That entry also shows that most of the wait comes from the newcomers' builds.
+
+At 9711b705, seed 84101 kept every row, on five cores. Nothing had been changed for it.

@@ -58,7 +58,8 @@ These are all the runs of the last code. The marked seeds had been looked at bef
 Messages that have waited share packets, which is how goodput passes 100%.
 
 Real: in [a rehearsal with 6,400 routers](../measurements/rehearsal-with-hot-addresses.md), five addresses each took 2,000 messages a second, and none failed before the first fault. That run had other changes too, and quieter machines.
-The real squeeze of [the last decision](callers-share-their-turns.md) needs eight quiet cores, and was not run again. On five it was not calm before the squeeze, and so told nothing.
+The real squeeze of [the last decision](callers-share-their-turns.md) needs eight quiet cores, and was not run again at its full load. With 1,200 messages a second on five cores, at 9711b705 and on seed 812, none of 150,401 timed out, no tunnel was lost, and 9% were refused. It was calm 20 s afterwards.
+An earlier try, at the full load on those cores and without the last change, had the whole machine short of CPU from the start: 451 timed out, and 24 tunnels were lost. The old code was not run so.
 
 ## Wrong guesses, and what lost
 
