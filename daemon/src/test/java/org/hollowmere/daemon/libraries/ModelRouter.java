@@ -37,6 +37,9 @@ final class ModelRouter {
         /** Its peer, if it carries the program's plain sends. */
         String sendsTo = "";
 
+        /** Its id, its first number, and how many before that it withdraws. Empty unless it carries plain sends. */
+        List<Long> series = List.of();
+
         boolean isClosing;
         boolean hasEnded;
     }
@@ -46,6 +49,11 @@ final class ModelRouter {
     final List<String> delivered = new ArrayList<>();
     /** Those that the program may not be told were not delivered. */
     final Set<String> mayHaveArrived = new HashSet<>();
+
+    /** Those that a later stream of their series has withdrawn. */
+    final Set<String> withdrawn = new HashSet<>();
+    /** The accepted sends behind which another stream to their peer has begun. */
+    final Set<String> followed = new HashSet<>();
 
     /** For each connection, the texts that it has been shown, in that order. */
     final List<List<String>> arrivals = new ArrayList<>(List.of(new ArrayList<>()));
@@ -57,6 +65,9 @@ final class ModelRouter {
     /** On this connection, by stream. */
     private final Map<String, Integer> shown = new HashMap<>();
 
+    private record Numbered(String text, String peer, long series, long number) {}
+
+    private final List<Numbered> numbered = new ArrayList<>();
     private final Set<String> shownBefore = new HashSet<>();
     private final Set<String> keys = new HashSet<>();
     private final Set<String> gone = new HashSet<>();
@@ -89,6 +100,7 @@ final class ModelRouter {
                 assertThat(stream.to).as("the peer that its first send named").isNotEmpty();
                 stream.sendsTo = stream.to;
             }
+            if (stream.series.isEmpty() && request.all().get("series") instanceof List<?> series) begin(stream, series);
             assertThat(outgoing.values().stream()
                             .flatMap(it -> it.waiting.stream())
                             .mapToInt(
@@ -118,6 +130,17 @@ final class ModelRouter {
         }
     }
 
+    private void begin(Outgoing stream, List<?> series) {
+        stream.series = series.stream().map(Long.class::cast).toList();
+        long first = stream.series.get(1);
+        for (Numbered it : numbered) {
+            if (it.peer.equals(stream.to)) followed.add(it.text);
+            if (it.series != stream.series.getFirst()) continue;
+            assertThat(it.number).as("an earlier number of the series").isLessThan(first);
+            if (it.number >= first - stream.series.get(2)) withdrawn.add(it.text);
+        }
+    }
+
     private void step(String label, Outgoing stream, boolean isCalm) throws IOException {
         String reason = REASONS.get(random.nextInt(REASONS.size()));
         int draw = isCalm ? -1 : random.nextInt(12);
@@ -130,7 +153,11 @@ final class ModelRouter {
             while (!stream.accepted.isEmpty() && (isCalm || random.nextBoolean())) deliver(stream);
             while (!stream.waiting.isEmpty() && (isCalm || random.nextInt(4) > 0)) {
                 Fields send = stream.waiting.remove();
-                stream.accepted.add(Map.entry(socket.accept(send), send));
+                long seq = socket.accept(send);
+                stream.accepted.add(Map.entry(seq, send));
+                if (!stream.series.isEmpty())
+                    numbered.add(
+                            new Numbered(textOf(send), stream.to, stream.series.get(0), stream.series.get(1) + seq));
                 mayHaveArrived.add(textOf(send));
             }
             if (stream.isClosing && stream.waiting.isEmpty() && stream.accepted.isEmpty())

@@ -89,6 +89,12 @@ class RandomFaultsIT extends ScriptedCases {
             assertThat(model.delivered.stream().filter(text -> text.startsWith("send-" + peer)))
                     .isSorted();
         }
+        for (String outcome : outcomes) {
+            String text = outcome.split(" ", -1)[0];
+            if (outcome.endsWith(" held")) assertThat(model.withdrawn).doesNotContain(text);
+            if (outcome.contains(" unknown ") && model.followed.contains(text))
+                assertThat(model.withdrawn).contains(text);
+        }
         assertThat(finished).hasSizeGreaterThan(10);
     }
 

@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hollowmere.mail.facts.FakeHosts.NOBODY;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,6 +112,84 @@ class WithdrawalsTest {
         hosts.store(late, NOBODY);
 
         assertThat(new Run(hosts, 0).read()).isEmpty();
+    }
+
+    @Test
+    void inDrawnStoriesNothingConfirmedIsLostAndNothingComesOutOfOrder() throws Exception {
+        for (int seed = 0; seed < 300; seed++) new Story(Seeds.of(seed)).tell();
+    }
+
+    /** A sender that counts as the libraries do, and readers that come and go. A message's text is its number, and in a drop maybe a key. */
+    private static final class Story {
+        final long seed;
+        final SplittableRandom random;
+        final FakeHosts hosts = new FakeHosts();
+        final List<StoredLetter> late = new ArrayList<>();
+        final Set<Long> confirmed = new HashSet<>();
+        final Set<Long> shown = new LinkedHashSet<>();
+        final Set<Long> unacknowledged = new HashSet<>();
+        final boolean usesDrop;
+        long written;
+        long kept;
+        Run run = new Run(hosts, NOBODY);
+
+        Story(long seed) {
+            this.seed = seed;
+            random = new SplittableRandom(seed);
+            usesDrop = random.nextBoolean();
+        }
+
+        void tell() throws StorageFailure {
+            for (long stream = 1; stream <= 12; stream++) {
+                hosts.series.put(stream, new Series(7, written, written - kept));
+                send(new Sender(hosts, stream, usesDrop));
+                if (random.nextBoolean()) read();
+                // A stream's letters turn up in order.
+                while (!late.isEmpty() && random.nextBoolean()) hosts.store(late.removeFirst(), NOBODY);
+            }
+            late.forEach(it -> hosts.store(it, NOBODY));
+            run = new Run(hosts, NOBODY);
+            List<Long> last = run.read().stream().map(Story::numberOf).toList();
+            shown.addAll(last);
+
+            assertThat(last).as("seed %d", seed).containsAll(unacknowledged);
+            assertThat(List.copyOf(shown)).as("seed %d", seed).isSorted().containsAll(confirmed);
+        }
+
+        void send(Sender sender) {
+            for (int i = random.nextInt(3); i > 0; i--) {
+                confirmed.add(written);
+                hosts.store(sender.write(true, next()), random.nextInt(3));
+                kept = written;
+            }
+            boolean isLate = false;
+            for (int i = random.nextInt(4); i > 0; i--) {
+                StoredLetter letter = sender.write(!usesDrop || kept == written, next());
+                isLate |= random.nextBoolean();
+                if (isLate) late.add(letter);
+                else hosts.store(letter, random.nextInt(3));
+            }
+        }
+
+        void read() throws StorageFailure {
+            if (random.nextBoolean()) run = new Run(hosts, random.nextInt(3));
+            run.read().forEach(text -> {
+                if (shown.add(numberOf(text))) unacknowledged.add(numberOf(text));
+            });
+            if (random.nextBoolean()) return;
+            for (Showing it : run.shown) {
+                if (unacknowledged.remove(numberOf(Sender.textOf(it.part())))) run.ack(it);
+            }
+            run.sweeper.sweep(true);
+        }
+
+        String next() {
+            return (usesDrop && random.nextBoolean() ? "k" : "m") + written++;
+        }
+
+        static long numberOf(String text) {
+            return Long.parseLong(text.substring(1));
+        }
     }
 
     private Sender stream(long stream, boolean usesDrop, long first, long failed) {
