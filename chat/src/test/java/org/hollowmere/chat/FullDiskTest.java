@@ -130,7 +130,7 @@ class FullDiskTest {
             chat.database.update("DELETE FROM disguised");
         }
         Path journal = disk.resolve("chat.db-journal");
-        Files.deleteIfExists(journal);
+        Files.write(journal, new byte[0]);
         long before = used();
 
         try (var _ = ScopedValue.where(Platform.SIMULATED, platformWithSmallDisk())
