@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.store.disk.Bulk;
@@ -60,7 +61,10 @@ final class Answers {
             Request.Envelope envelope =
                     Request.Envelope.parse(bytes, parts.seat().view());
             parts.seat().learn(envelope.view());
-            Standing before = host.standing();
+            boolean isOperators =
+                    envelope.request() instanceof Request.GetStatus || envelope.request() instanceof Request.Open;
+            Supplier<Standing> standing = isOperators ? host::standing : () -> host.standingFor(caller);
+            Standing before = standing.get();
             Request request = envelope.request() instanceof Request.Watch asked
                     ? asked.notBefore(server.cursor().get())
                     : envelope.request();
@@ -71,7 +75,7 @@ final class Answers {
                     reads.awaitNewer(watch.selection(), watch.after(), policy)
                             .ifPresent(until -> server.hold(until, Duration.ofSeconds(watch.seconds())));
             }
-            Standing after = host.standingFor(caller);
+            Standing after = standing.get();
             boolean isSameRun =
                     before.view().runOf(host.address()).equals(after.view().runOf(host.address()));
             if (!isSameRun || before.state() != after.state()) return declined(Refusal.Reason.CATCHING_UP);
@@ -168,6 +172,10 @@ final class Answers {
                 parts.seat().onHeard(caller, theirs);
                 yield new Response.BreakAge(parts.seat().breakAgeMillis());
             }
+            case Request.OfferArbiter(Standing theirs) ->
+                isPeer && policy.allowsArbiters() && parts.seat().onArbiterOffered(caller, theirs)
+                        ? new Response.Done()
+                        : notAllowed;
             case Request.TakeFarewell(Farewell farewell) -> {
                 parts.seat().onFarewell(farewell, parts.network().now());
                 yield new Response.Done();
