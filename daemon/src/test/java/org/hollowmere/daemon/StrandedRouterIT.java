@@ -94,6 +94,13 @@ class StrandedRouterIT {
         Path live = NETWORK.testnet().directory();
         Run.hollowmere("network", "publish", nextEdition(live), "--data", NETWORK.data(0))
                 .succeeded();
+        for (LocalRouter relay : NETWORK.testnet().routers()) {
+            try (Client client = Client.connect(relay.data())) {
+                Run.await(
+                        "every floodfill to have it",
+                        () -> !client.status().flag("floodfill") || hasSecondEdition(relay.data()));
+            }
+        }
         try (Run router = router(live, "--client")) {
             router.awaitLine("Joined the network");
 

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.netdb.membership.relays.FloodfillPromotion;
+import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.networkfile.Listing;
 import org.hollowmere.core.networkfile.NetworkFile;
@@ -40,6 +42,29 @@ class NetworkFileSpreadTest {
         network.run(900_000);
         assertThat(network.relays).allMatch(machine -> held(machine).equals(newer));
         assertThat(stored).hasSize((int) listed().count());
+    }
+
+    @Test
+    void aRelayThatBecomesAFloodfillDoesNotWaitForItsPoll() throws Exception {
+        var shrinking = new VirtualNetwork(3 * FloodfillPromotion.WANTED, 12, 100_000, FloodfillPolicy.IF_NEEDED);
+        Stream.concat(shrinking.floodfills.stream(), shrinking.relays.stream()).forEach(machine -> pin(machine, old));
+        shrinking.run(10_000);
+        NetworkFile newer = keepers.file(2);
+        shrinking.floodfills.getFirst().router().networkFile().offer(newer, shrinking.wallClock());
+        shrinking.run(5_000);
+        assertThat(shrinking.relays)
+                .filteredOn(machine -> held(machine).equals(old))
+                .isNotEmpty();
+
+        shrinking.floodfills.stream().skip(4).forEach(router -> shrinking.evict(router.endpoint));
+        shrinking.runUntil(() -> shrinking.relays.stream()
+                .anyMatch(machine -> machine.router().status().floodfill()));
+        List<Machine> promoted = shrinking.relays.stream()
+                .filter(machine -> machine.router().status().floodfill())
+                .toList();
+        shrinking.run(20_000);
+
+        assertThat(promoted).allMatch(machine -> held(machine).equals(newer));
     }
 
     @Test

@@ -26,6 +26,10 @@ public final class NetworkFileGossip {
     private static final int FANOUT_AT_START = 2;
 
     private static final long SOON_MILLIS = 1_000;
+
+    /** By then others have a new floodfill in their tables, and tell it of news. */
+    private static final long KNOWN_AFTER_MILLIS = 10_000;
+
     private static final long POLL_MILLIS = 600_000;
     private static final int MAX_QUEUED = 256;
 
@@ -41,6 +45,8 @@ public final class NetworkFileGossip {
 
     private int fanout;
     private boolean hasStarted;
+    private boolean isFloodfill;
+    private boolean isNewFloodfill;
 
     public NetworkFileGossip(Environment env, PeerRpc peerRpc, FloodfillTable table, HeldFile held) {
         this.env = env;
@@ -54,6 +60,16 @@ public final class NetworkFileGossip {
             fanout = hasStarted ? FANOUT : FANOUT_AT_START;
             next.after(env.jitter(SOON_MILLIS));
         });
+    }
+
+    /** Only floodfills are told of news, so a relay that becomes one may be behind, and would hand out its older file. */
+    public void onRole(boolean isFloodfillNow) {
+        if (isFloodfillNow && !isFloodfill && hasStarted) {
+            isNewFloodfill = true;
+            fanout = Math.max(fanout, FANOUT_AT_START);
+            next.after(0);
+        }
+        isFloodfill = isFloodfillNow;
     }
 
     public void onCall(Link link, long id, Edition theirs) {
@@ -79,9 +95,10 @@ public final class NetworkFileGossip {
                     own.edition().toBytes(),
                     new Answer());
         }
-        fanout = 1;
+        fanout = isNewFloodfill ? FANOUT_AT_START : 1;
         hasStarted = true;
-        next.after(env.jitter(POLL_MILLIS));
+        next.after(env.jitter(isNewFloodfill ? KNOWN_AFTER_MILLIS : POLL_MILLIS));
+        isNewFloodfill = false;
     }
 
     private final class Answer implements PeerRpc.Caller {
