@@ -53,10 +53,10 @@ public final class OptimisingCompiler {
      */
     public static void releaseUnderLoad(RouterLoop loop) {
         if (Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES) return;
-        var load = new LoadDetector();
+        var load = new LoadDetector(LoadDetector::threadCpuMillis);
         loop.watchCoreUse(use -> {
             if (loop.servesACrowd()) release();
-            if (!held || !load.isBusyAfter(use)) return;
+            if (!held || !load.isBusyAfter(use.busyPercent())) return;
             MachineLock.tryTake(SHARED_FILE).ifPresent(turn -> {
                 loop.after(TURN_MILLIS, turn::close);
                 release();

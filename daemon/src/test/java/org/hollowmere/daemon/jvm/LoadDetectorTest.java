@@ -2,43 +2,62 @@ package org.hollowmere.daemon.jvm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
-import org.hollowmere.core.link.CoreUse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class LoadDetectorTest {
-    private final LoadDetector load = new LoadDetector();
+    private long cpuMillis;
+    private int readings;
+    private final LoadDetector load = new LoadDetector(() -> {
+        readings++;
+        return cpuMillis;
+    });
 
     @Test
-    void aFullThreadIsBusyInItsSecondSecond() {
-        assertThat(reportsIn(1, 100, 0)).isZero();
-        assertThat(reportsIn(1, 100, 0)).isOne();
+    void aFullThreadIsBusyInItsThirdSecond() {
+        assertThat(reportsIn(2, 100, 100)).isZero();
+        assertThat(reportsIn(1, 100, 100)).isOne();
     }
 
     @Test
-    void aThirdOfACoreNeverIs() {
-        assertThat(reportsIn(3_600, 33, 0)).isZero();
+    void aThirdOfACoreNeverIsAndReadsNoClock() {
+        assertThat(reportsIn(3_600, 33, 33)).isZero();
+        assertThat(readings).isZero();
     }
 
     @Test
     void norIsAThreadThatMostlyWaitsForACore() {
-        assertThat(reportsIn(3_600, 100, 300)).isZero();
+        assertThat(reportsIn(3_600, 100, 25)).isZero();
     }
 
     @Test
-    void norOneThatIsPausedNowAndThen() {
-        for (int pause = 0; pause < 100; pause++)
-            assertThat(reportsIn(1, 3_000, 0) + reportsIn(5, 2, 0)).isZero();
+    void norOneThatHasShortBursts() {
+        for (int burst = 0; burst < 100; burst++)
+            assertThat(reportsIn(2, 100, 100) + reportsIn(5, 2, 2)).isZero();
     }
 
     @Test
     void theBusierRouterAsksMoreOften() {
-        assertThat(reportsIn(60, 70, 0)).isGreaterThan(3 * reportsIn(60, 40, 0));
+        assertThat(reportsIn(60, 70, 70)).isGreaterThan(3 * reportsIn(60, 40, 40));
     }
 
-    private long reportsIn(int seconds, long busyPercent, long waitPercent) {
-        return IntStream.range(0, seconds)
-                .filter(_ -> load.isBusyAfter(new CoreUse(waitPercent, 0, busyPercent)))
-                .count();
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theClockCountsOnlyTheTimeThatItsThreadRuns() throws InterruptedException {
+        long began = LoadDetector.threadCpuMillis();
+        while (LoadDetector.threadCpuMillis() < began + 20) Thread.onSpinWait();
+        long before = LoadDetector.threadCpuMillis();
+        Thread.sleep(1_000);
+        assertThat(LoadDetector.threadCpuMillis() - before).isLessThan(1_000);
+    }
+
+    private int reportsIn(int seconds, long busyPercent, long ranPercent) {
+        int reports = 0;
+        for (int second = 0; second < seconds; second++) {
+            cpuMillis += 10 * ranPercent;
+            if (load.isBusyAfter(busyPercent)) reports++;
+        }
+        return reports;
     }
 }
