@@ -16,7 +16,7 @@
 | The white-box interface | On paper. It needs a class of the JDK's tests on the boot path |
 | **Start with both compilers, and write `TieredStopAtLevel` in the running JVM** | Chosen |
 
-HotSpot reads that flag at each decision, and exports its address for debuggers. So the first line of `main` lowers it to 1, and `LoadDetector` raises it again.
+HotSpot reads that flag at each decision, and exports its address for debuggers. So the start of `main` lowers it to 1, and `LoadDetector` raises it again.
 Code of level 1 has no counters, and would stay. But without `AlwaysRecordEvolDependencies` the first reloading of any class discards all compiled code, so the router has JVMTI reload `Void`.
 
 **This rests on two things that HotSpot does not promise.** If the flag is not found, the router has both compilers from the start. If the code is not discarded, it stays as slow as before. `OptimisingCompilerTest` fails in either case, so run it on each new JDK.
@@ -80,4 +80,34 @@ In those, a regression on each router's packets and wake-ups still gave 6.5 and 
 
 The cause was not found. In both runs the median router had two huge pages of code, against three, perhaps since it lacks a second quick compiler's buffer. `InitialCodeCacheSize=6m` is the thing to try, but the first run had no huge pages at all.
 
-**Where the code is.** What this entry describes was speed work. It is in commit 3fd9f7bd, and was [left out of the tree](../decisions/sorting-a-refused-change.md).
+That form is in commit 3fd9f7bd, and was [left out of the tree](sorting-a-refused-change.md).
+
+## The form that ships
+
+2027-01-10. The run of 40,000 had no C2, and its busy addresses fell behind. Giving it to all routers from their start had failed messages, since 32 compiled at once on eight cores.
+The switch is as above. What decides, and what happens then, is new. It is only on Linux.
+
+| part | why |
+| --- | --- |
+| An address with a crowd, which is 500 messages in a second on 500 streams, turns it on at once | See the first attempt, below |
+| Any other router needs its *thread* to run for over 35% of the time, for some seconds | The process's time includes its start and its proofs of work, and time in turns includes waiting for a core. On a full machine either would make every router compile |
+| Those take turns of 20 s, by a lock on the JVM's program | So a machine has about one compiler at work, however many routers cross the line. Any local user can hold that lock, and so keep a busy relay as slow as it was |
+| It is judged in the loop's own report of each second, and a quiet router reads no clock | The earlier form had a timer, and a native call every second. That may have been its 5%, but it was not tested apart |
+| `InlineSmallCode` 1,000 and `FreqInlineSize` 150 | Compiling took 13 s of CPU and was nearly over in 20 s, against 25 s and 60 s. The code's speed could not be told apart. One run each |
+
+**A quiet router.** `bench scenarios/everyday.json --routers 40`, for 90 s. Four networks ran at once on eight cores of a busy machine: two seeds, each with these options and with the quick compiler alone.
+
+| | the quick compiler alone | C2 held back |
+| --- | --- | --- |
+| ms of CPU a second | 24.2; 24.2 | 24.2; 24.9 |
+| packets a second | 62.5; 64.0 | 60.3; 62.6 |
+| MB of PSS | 39.4; 39.2 | 40.4; 40.2 |
+
+So it costs 1 MB. The CPU is within 3%, but 4 to 6% higher for each packet, so two runs do not rule out the earlier form's cost.
+
+**The first attempt judged only by the thread's share.** But [batching](the-busy-thread.md) kept that near 35% up to 1,900 messages a second. In two runs of three the compiler came on at 2,800 a second, the thread filled,
+and 2,600 and 8,200 messages were refused, where b664abbb refused none. In the third it came on at 1,400 a second, and 102 failed.
+On cores so full that the thread waited for half of the time, 9,000 and 18,000 were refused in the first minute, some before any compiling.
+
+**What is left.** All compiled code is discarded at once, and the quick compiler needs 2 s to replace it. A crowd that comes all at once meets those seconds.
+Discarding it class by class would spread them, but the JDK's classes would then have no profiles. That was not tried.
