@@ -19,6 +19,7 @@ Written by `scripts/journal-index`.
 - [What a bridge tells its operator](bridge-status.md)
 - [Bridges: link packets in WebSockets, behind an ordinary site](bridges.md)
 - [A busy relay: fewer passes of the cipher, and runs for the kernel](busy-relay.md)
+- [Byte streams in one flight](byte-streams-in-one-flight.md)
 - [A full address's callers share their turns](callers-share-their-turns.md)
 - [Capacity counts for more only where a liar gains no end](capacity-weights.md)
 - [Catching up while mail arrives](catching-up-under-load.md)
@@ -28,6 +29,7 @@ Written by `scripts/journal-index`.
 - [A messenger on drops](chat.md)
 - [`./check` runs named steps](check-in-steps.md)
 - [Libraries for Python and Node, and a router inside a Java application](client-libraries.md)
+- [A full address closes until it has read its backlog](closing-a-full-address.md)
 - [Closing the log of a mailbox's earlier run](closing-a-writers-log.md)
 - [The optimising compiler, once a router is busy](compiler-on-demand.md)
 - [Congestion control above the links](congestion-control.md)
