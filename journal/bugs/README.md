@@ -8,6 +8,7 @@ Written by `scripts/journal-index`.
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [A busy mailbox with hosts takes minutes to open after a start](busy-mailbox-opens-slowly.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
+- [A crowd that comes all at once waits longer than it did at b664abbb, for its first 10 to 20 s](crowd-waits-for-the-compiler.md)
 - [The dead stay in a large table of floodfills for over a minute](dead-floodfills-leave-slowly.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
@@ -38,6 +39,7 @@ Written by `scripts/journal-index`.
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A burst on a very narrow line can still lose an accepted message to its deadline](rare-timeouts-on-the-narrowest-lines.md)
 - [While one host is down, another's reboot closes the group](reboot-beside-a-dead-host.md)
+- [After an accepted loss, a renewal lost to an expired roster](renewal-loses-to-an-expired-roster.md)
 - [Machines that return with many routers are full, and some restarts miss 45 s](returning-machines-stay-full.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
 - [A router whose round trips take over 5 s is not back within 45 s of a restart](round-trips-over-five-seconds.md)
@@ -53,6 +55,7 @@ Written by `scripts/journal-index`.
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [A router keeps about 29 tunnels, where the aim is 8 to 16](twice-the-tunnels.md)
 - [Two hosts with old disks can have a tip sealed to a journalist who has left](two-old-disks-name-a-removed-journalist.md)
+- [Two routers that draw the same ballot can show different copies of a keyed message](two-runs-draw-one-ballot.md)
 - [An address whose renewals are lost in an overload is called offline](unrenewed-address-is-not-found.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
@@ -646,6 +649,7 @@ Written by `scripts/journal-index`.
 - [On a line of 128 kbit/s, downloads that run together are reset](narrow-line-resets-parallel-downloads.md)
 - [A relay that has not measured its line accepted more tunnels than it carries](narrow-relays-accept-too-many-tunnels.md)
 - [Sources were refused for no good reason, and a desk for good](needless-refusals.md)
+- [A relay that became a floodfill handed out an old network file](new-floodfill-hands-out-an-old-file.md)
 - [A new host charges a drop's letters to nobody, so a revoked token cannot read them](new-hosts-lock-a-revoked-drop.md)
 - [Replacing a keeper lowered the threshold](new-keeper-lowers-the-threshold.md)
 - [`share --new-link` printed a new link, and left the old one working](new-link-leaves-the-old-one.md)

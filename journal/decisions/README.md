@@ -158,6 +158,7 @@ Written by `scripts/journal-index`.
 - [A stream that its own earlier tries had walled in](stream-walled-in.md)
 - [A surge beside conversations](surge.md)
 - [A whole network that is suspended](suspended-machine.md)
+- [What a message costs a busy address's thread](the-busy-thread.md)
 - [The job, the target and the first choices](the-job.md)
 - [The source's page in a browser's tab](the-sources-web-page.md)
 - [The tail in outages](the-tail-in-outages.md)
@@ -176,7 +177,9 @@ Written by `scripts/journal-index`.
 - [How a server tells its visitors apart](visitors-of-a-site.md)
 - [What an ack names](what-an-ack-names.md)
 - [What links can still save, and rests that end when the cores have room](what-links-can-save.md)
+- [What cheaper upkeep can save](what-upkeep-can-save.md)
 - [Which text is plain](which-text-is-plain.md)
 - [Who holds a seat](who-holds-a-seat.md)
+- [Who rests, and for how long](who-rests.md)
 - [Work that is in the history, but not in the tree](work-beside-the-tree.md)
 - [Writing to one host](writing-to-one-host.md)

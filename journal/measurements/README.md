@@ -8,6 +8,7 @@ Written by `scripts/journal-index`.
 - [`10621445` against the last release, the first that worked, Tor and i2pd](against-the-release-and-peers.md)
 - [One busy machine](busy-machine.md)
 - [What real lines and the calm search found](calm-search.md)
+- [What the libraries, the name search and the pages cost](clients-and-the-cleaner.md)
 - [What the fixes after `bac96f4a` cost](cost-after-bac96f4a.md)
 - [What the fixes after `557cbaf4` cost](cost-of-the-fixes.md)
 - [The fault search on the merged router](fault-search-after-the-merge.md)
@@ -20,6 +21,7 @@ Written by `scripts/journal-index`.
 - [Mail a day after it became facts](mail-after-facts.md)
 - [An hour of mail beside a liar and other faults](mail-beside-a-liar-for-an-hour.md)
 - [The mailbox's search, before and after facts](mail-search-on-facts.md)
+- [The searches of mail, the store and the newsroom, after acks began to seek](mail-search-with-small-bounds.md)
 - [Mail once its search judged the order across resends](mail-with-order-judged.md)
 - [A million devices, and 40,000 routers in the simulator](million.md)
 - [The newsroom's last search, and its last measurements](newsroom-last-search.md)
@@ -34,6 +36,7 @@ Written by `scripts/journal-index`.
 - [The fault search, with a judge of `not_found`](search-with-absence.md)
 - [What the fault search has found](sim-fault-search.md)
 - [A small network on real processes](small-network-on-real-processes.md)
+- [The stops on crowded machines, and storms among 1,000 and 1,300 routers](the-stops-on-crowded-machines.md)
 - [The store against its targets](the-store-against-its-targets.md)
 - [The target and the limits, simulated](the-target.md)
 - [Copies, repair, renewals and liveness: what each costs and buys](trade-offs.md)

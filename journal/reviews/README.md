@@ -11,6 +11,7 @@ Written by `scripts/journal-index`.
 - [The tests that changed after `b664abbb`](changed-tests-after-b664abbb.md)
 - [The tests that changed after `bac96f4a`](changed-tests-after-bac96f4a.md)
 - [The tests that changed after ca6302b1](changed-tests-after-ca6302b1.md)
+- [Changed tests after d85ab1c3](changed-tests-after-d85ab1c3.md)
 - [Changed tests after ddc8b6ed](changed-tests-after-ddc8b6ed.md)
 - [The tests that changed after f14d457b](changed-tests-after-f14d457b.md)
 - [The tests that changed with the testers' later fixes](changed-tests-after-testers.md)
