@@ -67,9 +67,9 @@ Each figure is the median of seven pairs. **The host withheld much CPU in the fi
 Without the first two of those, at `f295fa33`, 32 routers on four busy cores gave these medians of five pairs: 1 MiB took 1.52 by SOCKS and 2.34 by SAM, and 3 MB 2.84 and 3.62.
 
 The code as it stayed, `a07b7fa8`, then ran in turn with `b664abbb` on four cores of a shared machine, with `--routers 30 --line server --pairs 5` and the seeds 401 to 403.
-The medians for 1 MiB by SOCKS were 2.60, 2.28 and 2.95 before, and 1.64, **1.82** and 2.08 after.
+The medians for 1 MiB by SOCKS were 2.60, 2.28 and 2.95 before, and 1.64, **1.82** and **2.08** after. Those networks' round trips were 0.63, 0.56 and 0.74 s, and the slow transfers were not traced.
 
-**So the aim of 1.7 s is met by the median of the 28, but not in every run.**
+**So the aim of 1.7 s is missed in three runs of seven.** The median of the first 28 transfers is 1.58, and that of these 15 is 1.82.
 
 ## What lost
 
@@ -87,7 +87,7 @@ The last two are switches in `90796c96`. The frames were `--message 64KiB`, and 
 
 ## What stands in the way
 
-- **1 MiB** is within a tenth of its limit at the median of the 28. Single transfers take 1.3 to 2.2 s, so a median of five or seven can pass 1.7. In the two slow downloads that were traced, the sender was done by 1.2 s, and cells arrived at about half of the usual rate. One relay on both routes would do that; the paths were not recorded.
+- **1 MiB** is within a tenth of its limit at the median of the 28. Single transfers take 1.3 to 2.7 s. In the two slow downloads that were traced, the sender was done by 1.2 s, and cells arrived at about half of the usual rate. One relay on both routes would do that; the paths were not recorded.
   More needs a third tunnel at both ends, [which every router would pay for all day](long-messages.md#more-tunnels-against-wide-ones).
 - **SAM's round trip** is the 64 KiB that every connection may send unasked. Those are not reserved, so more would let a few stalled connections overbook a site.
 - **200 MB without a wide path** gets 1,000 to 3,000 cells a second, so 75 to 220 s. Among 60 simulated routers, 7 of 18 transfers had none: three at the sender, and four at the receiver. None of the 12 among 80 routers on two other seeds did.
