@@ -10,7 +10,7 @@ A model that wrote none of them read the changes up to 50f95077. Nothing was run
 | `HandlersIT`'s two cases of order, and `ModelRouter` | **Narrower.** Their streams are now marked `in_series`, and only such streams wait for each other. For a sender on the bare socket, in Java or on the web, a later stream can again pass a waiting message. So can a request. The guide's sentence was narrowed to match, to close [the two bots' bug](../bugs/two-bots-wait-for-each-other.md). That is weaker than d85ab1c3, and no weaker than b664abbb. The entry states the cost |
 | `GrantsTest.aQueueCounts…`, replaced by its opposite | **A guard has gone.** At 80% busy with a queue, streams had to be paused, and now must not be. The new case is as exact, and a rehearsal supports it. But the old one stood for a real squeeze, and no unit test now does. Only a real run of the hot address can show that nothing is lost |
 | The newsroom's `Judge` | **Weaker by one case,** added after seed 8673 failed. "The order of the replies" is excused if a reply was not sealed to the next one's author. The warning is then true, and a new test demands it. As with the older excuses, one such pair excuses that warning for the whole thread |
-| `FullHostsTest.restartAllAndAwaitTwo` | **Weaker for `norDoesMailThatOneHasRefused…`,** which passed before. It demanded that two hosts catch up. Now one and an arbiter will do, and nothing after that asks for more. It should keep the old wait. The case that lost its mark makes up for it: it reads all 61 messages, and waits for all three |
+| `FullHostsTest.restartAllAndAwaitTwo` | **Weaker for `norDoesMailThatOneHasRefused…`,** which passed before. It demanded that two hosts catch up. Now one and an arbiter will do, and nothing after that asks for more. It should keep the old wait, and now has it again. The case that lost its mark makes up for it: it reads all 61 messages, and waits for all three |
 | `FullCoresTest` | **Looser limits, which follow the new rule.** The longest rest is 200 ms, for 100. A router is quiet at 5 packets a second, for 20, and at 20 it now rests longest. The other cases have 160 packets, for 100, to keep their figures. The slow fade is shown at 5% idle, for 20%. `longWaitsCauseNoRest…` is stricter. It is no fault test |
 | The mail model's `judge.py` and `world.py` | **Looser in two ways.** Any ack may be answered `unfound`, and nothing checks that a host was unheard. And three stories in ten draw acks beyond a stream's end, which excuse the loss of all that hosts have held up to that `seq`, shown or not. Nothing checks what those must cover or spare. The new draw also changes every seed's story. It is stricter in order behind an ack, and has six more mutations |
 | The store's `HostMachine` | **Slightly narrower.** Every story now allows arbiters. A newsroom's hosts do not, so this search no longer has their policy. That matters only when a host lacks room |

@@ -88,6 +88,9 @@ class FullHostsTest {
             int stored = fill(1, 500_000);
             for (int more = 0; more < 30; more++) assertThat(store(1, 500_000)).isZero();
             restartAllAndAwaitTwo();
+            world.await(
+                    "two hosts that have caught up",
+                    () -> world.hosts.stream().filter(World.Host::serves).count() > 1);
 
             assertThat(readAndAcknowledge()).isGreaterThanOrEqualTo(stored);
         });
