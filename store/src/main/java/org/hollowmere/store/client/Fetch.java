@@ -204,7 +204,9 @@ final class Fetch {
                     holders.computeIfAbsent(line.id(), _ -> new HashSet<>()).add(host);
             }
         });
+        // A host can list any record under a lower version, as if it had been in the selection then.
         return had.values().stream()
+                .filter(selection::includes)
                 .map(entry -> new Found(
                         entry,
                         Math.max(1, holders.getOrDefault(entry.id(), Set.of()).size())))
