@@ -347,6 +347,20 @@ class SpareFolderTest {
     }
 
     @Test
+    void norOneThatHasLongRunOut(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            spare(newsroom, root);
+            newsroom.admin.renew(35, 7);
+            newsroom.publish();
+            newsroom.network.daysAhead = 100;
+            Administration spare = reopen(newsroom, root);
+            for (int renewals = 0; renewals < 2; renewals++) spare.renew(90, 30);
+
+            assertThatThrownBy(() -> publish(newsroom, spare)).hasMessageContaining("renewal does not hold");
+        }
+    }
+
+    @Test
     void anAdoptionDoesNotBringBackARetentionThatWasCorrected(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             Administration spare = spare(newsroom, root);

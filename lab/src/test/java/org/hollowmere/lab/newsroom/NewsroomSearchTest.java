@@ -11,7 +11,6 @@ import org.hollowmere.lab.machine.SimNetwork;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class NewsroomSearchTest {
@@ -54,7 +53,6 @@ class NewsroomSearchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/renewal-loses-to-an-expired-roster.md", withExceptions = AssertionError.class)
     void aRenewalAfterAnAcceptedLossHolds() throws Exception {
         assertThat(StoryRun.run(RandomStory.drawWithAbsences(8690)).findings()).isEmpty();
     }

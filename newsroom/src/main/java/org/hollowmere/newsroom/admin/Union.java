@@ -23,6 +23,7 @@ final class Union {
         Renewal theirs = published.map(Roster::renewal).orElse(null);
         boolean follows = theirs == null
                 || own.all(Renewal.class).anyMatch(theirs::equals)
+                || hasOutlived(own, theirs, today)
                 || theirs.retentionDays() == own.terms().retentionDays();
         var entries = new ArrayList<>(published.map(Roster::entries).orElse(List.of()));
         for (RosterEntry entry : own.withoutReleasesAfter(today + 1).entries()) {
@@ -32,6 +33,11 @@ final class Union {
                     || (follows && renewal.equals(own.renewal()))) entries.add(entry);
         }
         roster = Roster.of(own.newsroom(), entries).orElseThrow().withoutSpentRenewals(today);
+    }
+
+    /** A folder forgets its spent renewals, which hosts with old disks may still go by. A rival's has a number that the folder has too. */
+    private static boolean hasOutlived(Roster own, Renewal theirs, int today) {
+        return own.hasSpent(theirs, today) && own.all(Renewal.class).noneMatch(it -> it.number() == theirs.number());
     }
 
     Roster roster() {

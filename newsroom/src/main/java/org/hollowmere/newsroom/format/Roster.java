@@ -149,10 +149,13 @@ public final class Roster {
 
     /** Whether the entry can still make a difference. Only a renewal that another has outdone in every way cannot. */
     public boolean needs(RosterEntry entry, int today) {
-        return !(entry.statement() instanceof Renewal old)
-                || old.number() >= renewal.number()
-                || old.spentOn() > today
-                || !renewal.dismissed().containsAll(old.dismissed());
+        return !(entry.statement() instanceof Renewal old && hasSpent(old, today));
+    }
+
+    public boolean hasSpent(Renewal old, int today) {
+        return old.number() < renewal.number()
+                && old.spentOn() <= today
+                && renewal.dismissed().containsAll(old.dismissed());
     }
 
     /** For keeping. Give it the earlier of the two clocks' days. */
