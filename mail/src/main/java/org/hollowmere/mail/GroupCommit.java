@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -23,6 +24,8 @@ import org.hollowmere.mail.box.MailStore.Arrival;
 import org.hollowmere.mail.box.MailStore.Verdict;
 import org.hollowmere.mail.box.MessageKey;
 import org.hollowmere.mail.box.StoredMessage;
+import org.hollowmere.mail.drop.Heading;
+import org.hollowmere.mail.facts.Series;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.node.Budget;
 import org.hollowmere.store.platform.Platform;
@@ -65,6 +68,7 @@ final class GroupCommit {
         final Stream stream;
         final Object label;
         final MailStore.Inflow shared;
+        final Optional<Series> series;
         final Deque<Arrival> waiting = new ArrayDeque<>();
 
         /** The digest of its first message's key, if its sender gave no way to answer on another stream. */
@@ -80,6 +84,7 @@ final class GroupCommit {
             this.shared = shared;
             this.stream = stream;
             this.label = label;
+            series = Heading.of(shared.header(), stream.peer()).series();
         }
     }
 
@@ -95,6 +100,7 @@ final class GroupCommit {
     private final Lane shortLane = new Lane(SHORT_BATCH_BYTES);
     private final Lane longLane = new Lane(MailStore.MAX_BATCH_BYTES);
     private final Set<Inflow> beingStored = new HashSet<>();
+    private final WithdrawnMail withdrawn = new WithdrawnMail();
     private final Timer retry;
     private long readersStreams;
     private boolean isDue;
@@ -114,6 +120,9 @@ final class GroupCommit {
             Stream stream, @Nullable Object readersLabel, long readerCameAt, long seq, Message message, long deadline) {
         Inflow inflow =
                 byStream.computeIfAbsent(stream, _ -> newInflow(stream, readersLabel, readerCameAt, message.header()));
+        if (seq == 0)
+            inflow.series.ifPresent(
+                    it -> withdrawn.onStream(stream.peer(), it, loop.timers().now()));
         Stream repeated = null;
         if (seq == 0 && readersLabel == null && message.header().length == 0 && message.key().length > 0) {
             inflow.key = ByteBuffer.wrap(MessageKey.digest(stream.peer(), message.key()));
@@ -217,6 +226,8 @@ final class GroupCommit {
 
     private void send(MailStore store, Lane lane) {
         List<Item> batch = nextBatch(lane);
+        if (batch.isEmpty()) return;
+
         List<Arrival> arrivals = batch.stream().map(Item::arrival).toList();
         long offset = loop.clock().latest() - loop.timers().now();
         lane.batches++;
@@ -252,6 +263,10 @@ final class GroupCommit {
         int room = lane.batchBytes;
         for (int streams = 0; streams < MailStore.MAX_BATCH_STREAMS && !ready.isEmpty(); streams++) {
             Inflow inflow = ready.getFirst();
+            if (isWithdrawn(inflow)) {
+                breakOff(inflow, Reason.TIMEOUT);
+                continue;
+            }
             room -= STREAM_OVERHEAD;
             if (!batch.isEmpty()
                     && (lane == shortLane
@@ -268,6 +283,13 @@ final class GroupCommit {
             } while (!inflow.waiting.isEmpty() && inflow.waiting.element().size() <= room);
         }
         return batch;
+    }
+
+    private boolean isWithdrawn(Inflow inflow) {
+        long next = inflow.waiting.element().stored().seq();
+        return inflow.series
+                .filter(it -> withdrawn.has(inflow.stream.peer(), it, next))
+                .isPresent();
     }
 
     private void settle(MailStore store, List<Item> batch, List<Verdict> verdicts) {

@@ -17,7 +17,6 @@ import org.hollowmere.mail.Placement;
 import org.hollowmere.mail.box.FactFormat;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.drop.DropAddress;
-import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.hosts.HostedMail;
 import org.hollowmere.mail.hosts.HostedRecords;
@@ -54,6 +53,7 @@ final class DrawnMailStory {
     private final List<Mail> keyed = new ArrayList<>();
     private final List<Runnable> cures = new ArrayList<>();
     private final Map<World.Host, SimDisk.Image> oldDisks = new HashMap<>();
+    private final List<SeriesSender> series = new ArrayList<>();
     private Mischief mischief;
     private Token token;
     private int step;
@@ -139,6 +139,20 @@ final class DrawnMailStory {
     DrawnMailStory hostile() {
         mischief = Mischief.any(world, model);
         return this;
+    }
+
+    /** With two more senders, by address and by drop, that withdraw what has failed. All erasures are watched. */
+    DrawnMailStory withSeries() {
+        world.observer =
+                new ErasureWatch(model, keys, token, world.hosts.getFirst().key.view());
+        RandomGenerator draws = world.stream("series");
+        for (boolean usesDrop : List.of(false, true))
+            series.add(new SeriesSender(world, model, draws, sender, usesDrop ? drop : null, this::drawMail));
+        return this;
+    }
+
+    long countDiscarded() {
+        return model.countDiscarded();
     }
 
     /** Each router opens the mailbox, and is killed a little later each time, so at every round trip of the upgrade. */
@@ -238,6 +252,10 @@ final class DrawnMailStory {
         MailRouter router = routers.get(index);
         if (oneIn(6) && !mischief.isSteady()) fault(router);
         if (oneIn(30)) router.restart();
+        for (SeriesSender it : series) {
+            if (it.usesDrop() && takesWeeks && router.hasFile()) continue;
+            it.step(router, hasHostFaults && !mischief.isSteady()).ifPresent(cures::add);
+        }
         switch (random.nextInt(router.hasReader() ? 0 : -4, 16)) {
             case 0, 1, 2 -> sendByAddress(router);
             case 3, 4 -> {
@@ -309,8 +327,7 @@ final class DrawnMailStory {
     private Sender.Sent sendByDrop(String label, Mail mail) throws Exception {
         Sender.Sent sent = sender.send(label, drop, 0, mail.key);
         MailModel.Copy copy = model.onSent(sent.text, mail);
-        long sentAt = world.now() + sender.machine.networkTimeError().toMillis();
-        model.onQueued(copy, label, DropFormat.until(Position.inDrop(sentAt / 1000, 0, 0)));
+        model.onQueued(copy, label, sender.expiryOfNextLetter());
         sent.onOutcome = () -> {
             if (sent.outcome.equals("stored")) model.onStored(copy, sent.until);
             else if (sent.outcome.startsWith("unknown")) model.log(sent.text + " is " + sent.outcome);

@@ -11,9 +11,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.lab.faults.LyingHost;
 import org.hollowmere.lab.machine.SimMachine;
 import org.hollowmere.lab.machine.SimProcess;
@@ -26,6 +28,7 @@ import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.FactStore.Finding;
 import org.hollowmere.mail.facts.FactStore.Finding.Missing;
 import org.hollowmere.mail.facts.Key;
+import org.hollowmere.mail.facts.Ledger;
 import org.hollowmere.mail.facts.LetterFeed;
 import org.hollowmere.mail.facts.MessageName;
 import org.hollowmere.mail.facts.Position;
@@ -34,7 +37,11 @@ import org.hollowmere.mail.facts.StoredLetter;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.file.Scratch;
 import org.hollowmere.mail.hosts.HostedMail;
+import org.hollowmere.mail.hosts.MailFormat;
 import org.hollowmere.node.Deadline;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.wire.Suite;
 import org.hollowmere.testing.Seeds;
 import org.hollowmere.upgrade.mail.MailConverter;
@@ -137,6 +144,63 @@ class HostedStorageTest {
             var next = new Run(world);
             assertThat(next.acks()).hasSize(5);
             assertThat(next.letters()).hasSize(6);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void twoRunsThatDrawTheSameBallotDoNotBothHoldIt(boolean atOnce) throws Exception {
+        for (int seed = 1; seed <= 8; seed++)
+            World.run(Seeds.of(seed), world -> {
+                var holds = new ArrayList<Boolean>();
+                List<Run> runs = List.of(new Run(world), new Run(world));
+
+                for (Run run : runs) {
+                    var ledger = new Ledger(run.mail, new Scratch(), false, new Random(1), _ -> {});
+                    World.spawn(run.process, () -> holds.add(ledger.prepare()));
+                    if (!atOnce) world.sleep(10);
+                }
+
+                world.await("both bids", () -> holds.size() == 2);
+                assertThat(holds).contains(false);
+                if (!atOnce) assertThat(holds).startsWith(true);
+            });
+    }
+
+    /** Among them are a floor, which would be taken for this mailbox's, and facts that it cannot open. */
+    @Test
+    void aHostCannotSlipAnotherMailboxsRecordsIntoAListing() throws Exception {
+        World.run(Seeds.of(1), world -> {
+            var run = new Run(world);
+            var format = new MailFormat(world.token(1).group());
+            var requests = new ArrayList<byte[]>();
+            SimProcess process = world.newMachine().launch();
+            var another = new HostedMail(
+                    world.join(process),
+                    () -> {},
+                    Seed.generate(world.random),
+                    world.token(8 << 20),
+                    new MailConverter(),
+                    _ -> {});
+            world.observer = (_, request) -> requests.add(request);
+            another.write(List.of(ACK));
+            another.write(List.of(ACK));
+            another.raiseFloor(world.now() / 1000 - 3600);
+            World.Host liar = world.hosts.getFirst();
+            var lines = new ArrayList<Listed>();
+            for (byte[] request : List.copyOf(requests)) {
+                if (!(Request.Envelope.parse(request, liar.key.view()).request() instanceof Request.Put put)) continue;
+                for (byte[] record : put.records()) {
+                    Entry entry = format.verify(record);
+                    if (entry.version() > 0) lines.add(new Listed(1, entry.id(), entry.version() - 1, record));
+                }
+            }
+            assertThat(lines).isNotEmpty();
+            liar.inventedLines = lines;
+
+            run.mail.list(true, run.facts::add);
+
+            assertThat(run.facts).isEmpty();
         });
     }
 

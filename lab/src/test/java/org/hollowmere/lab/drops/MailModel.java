@@ -76,6 +76,10 @@ final class MailModel {
         private long sentAt;
         private long expiresAt = NEVER;
         private boolean isRefused;
+        private boolean wasErasedUnread;
+
+        /** The first messages of the streams that withdraw it. */
+        private final List<Copy> withdrawnBy = new ArrayList<>();
 
         /** All that its sender has put on its stream. */
         private List<Copy> stream = List.of(this);
@@ -136,6 +140,7 @@ final class MailModel {
             var showing = new Showing(this, label, id, seq, copy, gap, ++clock);
             check(!copy.isRefused, "shown though not delivered", text);
             checkOrder(showing);
+            checkNotWithdrawn(copy);
             checkLabel(showing);
             if (!mayBeForgotten(mail)) {
                 check(mail.showings.stream().noneMatch(it -> it.connection.equals(this)), "shown twice", text);
@@ -191,6 +196,21 @@ final class MailModel {
                 boolean isTold = next.gap || !copy.mail.key.isEmpty() || mayKnowOfGapAfter(earlier);
                 check(hasExpired(earlier) && isTold, "skipped", earlier.text);
             }
+        }
+
+        /** Unless it has been shown before, it comes ahead of each stream that withdraws it, or never. */
+        private void checkNotWithdrawn(Copy copy) {
+            if (!copy.mail.showings.isEmpty() || excuses.contains(Excuse.FULL_DISK)) return;
+            for (Copy first : copy.withdrawnBy)
+                for (Copy later : first.stream)
+                    for (Showing it : later.mail.showings) {
+                        boolean isKnown =
+                                it.connection.equals(this) || (it.at < openedAt && !excuses.contains(Excuse.LIAR));
+                        check(
+                                it.copy != later || !isKnown,
+                                "shown though withdrawn",
+                                copy.text + " after " + later.text);
+                    }
         }
 
         private boolean mayKnowOfGapAfter(Copy expired) {
@@ -441,6 +461,27 @@ final class MailModel {
     void onStored(Copy copy, long until) {
         record("stored", copy.text, until);
         copy.storedUntil = copy.expiresAt = until;
+        check(!copy.wasErasedUnread, "confirmed though discarded", copy.text);
+    }
+
+    /** @param by the first message of the stream that withdraws it */
+    void onWithdrawn(Copy copy, Copy by) {
+        log(by.text + " withdraws " + copy.text);
+        copy.withdrawnBy.add(by);
+    }
+
+    /** A router has asked a host to erase its letter. */
+    void onErased(Copy copy) {
+        if (acks.stream().anyMatch(it -> it.mayName(copy.mail))) return;
+        log(copy.text + " is discarded");
+        check(!isOwed(copy), "discarded though confirmed", copy.text);
+        copy.wasErasedUnread = true;
+    }
+
+    long countDiscarded() {
+        return byText.values().stream()
+                .filter(it -> it.wasErasedUnread && !it.withdrawnBy.isEmpty())
+                .count();
     }
 
     void onNotDelivered(Copy copy) {
@@ -520,7 +561,8 @@ final class MailModel {
     /** Whether it has failed, and may be gone though it was shown. An earlier release took failed messages back. */
     private boolean mayBeLone(Copy copy) {
         boolean mayBeVoid = copy.mail.showings.stream().anyMatch(it -> it.copy == copy && it.at <= upgradedAt);
-        return copy.storedUntil == 0 && (excuses.contains(Excuse.FULL_DISK) || mayBeVoid);
+        return copy.storedUntil == 0
+                && (excuses.contains(Excuse.FULL_DISK) || mayBeVoid || !copy.withdrawnBy.isEmpty());
     }
 
     /** Whether it answers under a label that another stream has had too, or that the mailbox may have forgotten. */

@@ -120,6 +120,13 @@ final class MailRouter {
         private final Stream stream;
         private @Nullable Application asker;
         private boolean isAborted;
+        private boolean isGivenUp;
+
+        /** Messages that the network has yet to bring, while it holds them up. */
+        private @Nullable List<Runnable> heldUp;
+
+        /** That of its first message. */
+        byte[] header = {};
 
         Inflow(Address from, boolean isAnswer) {
             stream = SimLoop.stub(
@@ -149,14 +156,31 @@ final class MailRouter {
             long deadline = loop.now() + 45_000;
             sent.add(copy);
             model.onQueued(copy, name, MailModel.NEVER);
-            var message = new Message(Arrays.copyOf(Bytes.ascii(copy.text), size), Bytes.ascii(copy.mail.key));
-            loop.execute(() -> {
+            var message = new Message(Arrays.copyOf(Bytes.ascii(copy.text), size), Bytes.ascii(copy.mail.key), header);
+            Runnable arrive = () -> loop.execute(() -> {
                 if (isOpen()) Objects.requireNonNull(mailbox).onMessage(stream, seq, message, deadline);
             });
+            if (heldUp == null) arrive.run();
+            else heldUp.add(arrive);
+        }
+
+        /** What is sent from now on arrives only when the result is run. */
+        Runnable holdUp() {
+            var arrivals = new ArrayList<Runnable>();
+            heldUp = arrivals;
+            return () -> {
+                heldUp = null;
+                arrivals.forEach(Runnable::run);
+            };
+        }
+
+        /** Its sender hears no more receipts, though the mailbox goes on with what it has. */
+        void giveUp() {
+            isGivenUp = true;
         }
 
         private boolean onReceipt(Object[] arguments) {
-            if (isAborted) return true;
+            if (isAborted || isGivenUp) return true;
             for (MailModel.Copy copy : sent.subList(0, Math.toIntExact((Long) arguments[0]) + 1))
                 if (copy.storedUntil == 0) model.onStored(copy, MailModel.NEVER);
             return true;

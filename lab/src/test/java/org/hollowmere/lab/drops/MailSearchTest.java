@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.lab.drops.MailModel.Mail;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each seed tells a {@link DrawnMailStory}, which {@link MailModel} judges. */
 @Tag("slow")
 class MailSearchTest {
+    private static final String WITHDRAWN = "withdrawn messages discarded";
 
     /**
      * Takes a first seed and a count. It prints the story of a single seed that fails, and else one line for each. With {@code begin}
@@ -41,13 +43,7 @@ class MailSearchTest {
             try {
                 if (arguments.length > 3)
                     tellPart(seed, arguments[2].equals("begin"), Path.of(arguments[3], seed + ".zip"));
-                else
-                    World.run(
-                            seed,
-                            world -> showings.put("messages shown", (long)
-                                    storyOf(world, arguments.length > 2 ? arguments[2] : "")
-                                            .hostile()
-                                            .tell()));
+                else World.run(seed, world -> showings.putAll(tell(world, arguments.length > 2 ? arguments[2] : "")));
                 return new Search.Result(List.of(), showings);
             } catch (AssertionError e) {
                 return new Search.Result(List.of(findingOf(e, count == 1)), showings);
@@ -55,6 +51,12 @@ class MailSearchTest {
         };
         var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
         System.exit(Math.min(1, Search.run(trial, first, count, 1, out)));
+    }
+
+    private static Map<String, Long> tell(World world, String kind) throws Exception {
+        DrawnMailStory story = storyOf(world, kind).hostile().withSeries();
+        long shown = story.tell();
+        return Map.of("messages shown", shown, WITHDRAWN, story.countDiscarded());
     }
 
     private static DrawnMailStory storyOf(World world, String kind) throws Exception {
@@ -133,6 +135,15 @@ class MailSearchTest {
                     Seeds.of(i),
                     world -> showings.add(storyOf(world, "full").hostile().tell()));
         assertThat(showings).anyMatch(count -> count > 50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "small"})
+    void norDoSendersThatWithdrawWhatHasFailed(String kind) throws Exception {
+        var discarded = new ArrayList<Long>();
+        for (int i = 43; i <= 50; i++)
+            World.run(Seeds.of(i), world -> discarded.add(tell(world, kind).get(WITHDRAWN)));
+        assertThat(discarded).anyMatch(count -> count > 0);
     }
 
     /** In these, the copy that was shown had come from a file, was taken back, was missing from a cache, and had expired. In the last, the pins of a refused move made a label ambiguous. */

@@ -21,6 +21,7 @@ import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.mail.drop.DropFormat;
 import org.hollowmere.mail.facts.Position;
+import org.hollowmere.mail.facts.Series;
 import org.hollowmere.mail.facts.StreamLabels;
 import org.hollowmere.mail.file.Scratch;
 import org.hollowmere.mail.hosts.HostedMail;
@@ -222,6 +223,30 @@ class MailboxStoriesTest {
             world.await("the open", laptop::isIdle);
 
             assertThat(laptop.hasReader()).isTrue();
+        });
+    }
+
+    @Test
+    void andWhatALiarHidesIfTheHostThatHasItIsOnlySlow() throws Exception {
+        tell(() -> {
+            MailRouter laptop = opened();
+            assertThat(laptop.readAll(token).shown).isEmpty();
+            laptop.leave();
+            world.sleep(90);
+            model.excuse(MailModel.Excuse.LIAR);
+            world.hosts.getFirst().denial = new DenyingHost.Denial(4, 0, true);
+            SimMachine slow = world.hosts.get(1).machine;
+            MailRouter writer = opened();
+            world.cut(world.hosts.get(2).machine, it -> it != laptop.machine);
+            store(streamTo(writer), "unread", "");
+
+            slow.setPaused(true);
+            laptop.delete(null);
+            world.sleep(6);
+            slow.setPaused(false);
+            world.await("an answer", laptop::isIdle);
+
+            assertThat(model.history()).contains("deleted 0 REFUSED");
         });
     }
 
@@ -881,6 +906,59 @@ class MailboxStoriesTest {
 
             assertThat(opened().readAll(token).shown).isEmpty();
         });
+    }
+
+    @Test
+    void aResendNeedsRoomIfItsSenderMayWithdrawTheOriginal() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            assertThat(router.readAll(token).shown).isEmpty();
+            store(inSeries(router, 0, 0), "first", "key");
+            setFreeSpaceOfTwo(11L << 20);
+            MailRouter.Inflow stream = streamTo(router);
+
+            MailModel.Copy again = send(stream, "again", "key", 20);
+
+            world.await("an outcome", () -> again.storedUntil > 0 || !stream.isOpen());
+            assertThat(again.storedUntil).isZero();
+        });
+    }
+
+    /** The file may have confirmed its resend without storing that. */
+    @Test
+    void whatHasMovedFromAFileIsNotWithdrawn() throws Exception {
+        tell(() -> {
+            MailRouter withFile = withOneCopy();
+            store(inSeries(withFile, 0, 0), "first", "key");
+            MailRouter other = opened();
+            store(inSeries(other, 1, 1), "later", "");
+            assertThat(texts(other.readAll(token))).containsExactly("later");
+
+            assertThat(texts(withFile.readAll(token))).containsExactlyInAnyOrder("first", "later");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFileTakesNoWithdrawnMessageThatTheNetworkHasHeldUp(boolean isFirstOfItsStream) throws Exception {
+        tell(() -> {
+            MailRouter router = withOneCopy();
+            MailRouter.Inflow stream = inSeries(router, 0, 0);
+            if (!isFirstOfItsStream) store(stream, "confirmed", "");
+            Runnable letGo = stream.holdUp();
+            var _ = send(stream, "failed", "", 20);
+            store(inSeries(router, isFirstOfItsStream ? 1 : 2, 1), "later", "");
+
+            letGo.run();
+
+            assertThat(texts(router.readOn())).endsWith("later").doesNotContain("failed");
+        });
+    }
+
+    private MailRouter.Inflow inSeries(MailRouter router, long first, long failed) {
+        MailRouter.Inflow stream = streamTo(router);
+        stream.header = SeriesSender.headerOf(new Series(7, first, failed));
+        return stream;
     }
 
     /** The hosts' disks fill as its second long message is on its way, and stay full. */

@@ -25,6 +25,8 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.lab.machine.SimMachine;
 import org.hollowmere.lab.machine.SimProcess;
 import org.hollowmere.mail.drop.DropAddress;
+import org.hollowmere.mail.drop.DropFormat;
+import org.hollowmere.mail.facts.Position;
 import org.hollowmere.mail.send.Callers;
 import org.hollowmere.mail.send.DropStream;
 import org.hollowmere.mail.send.LetterTimes;
@@ -150,16 +152,25 @@ final class Sender implements Reactor, Outbox.Listener {
     }
 
     Sent send(String label, DropAddress to, int size, String key) throws Refused {
+        return send(label, to, size, key, new byte[0]);
+    }
+
+    Sent send(String label, DropAddress to, int size, String key, byte[] header) throws Refused {
         timers.advance(world.now() - suspendedMillis);
         DropStream stream = streams.containsKey(label) ? streams.get(label) : outbox.connect(to);
         streams.put(label, stream);
         String text = label + "/" + flow(stream).sent.size();
-        var it = new Sent(
-                text, new Message(Arrays.copyOf(Bytes.ascii(text), Math.max(size, text.length())), Bytes.ascii(key)));
+        byte[] data = Arrays.copyOf(Bytes.ascii(text), Math.max(size, text.length()));
+        var it = new Sent(text, new Message(data, Bytes.ascii(key), header));
         flow(stream).sent.add(it);
         sent.add(it);
         execute(() -> onRoom(stream));
         return it;
+    }
+
+    long expiryOfNextLetter() {
+        long sentAt = world.now() + machine.networkTimeError().toMillis();
+        return DropFormat.until(Position.inDrop(sentAt / 1000, 0, 0));
     }
 
     /** Returns its outcome. */

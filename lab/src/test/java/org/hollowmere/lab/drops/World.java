@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Sleep;
@@ -39,6 +40,7 @@ import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.protocol.HostStatus;
 import org.hollowmere.store.protocol.Response;
 import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.Refusal;
 import org.hollowmere.store.record.Selection;
 import org.hollowmere.store.rpc.RpcTransport;
@@ -73,6 +75,9 @@ final class World {
         DenyingHost.Denial denial = DenyingHost.Denial.NONE;
         /** As a host of 4498513b does not, if that is of several boxes. */
         boolean allowsListing = true;
+
+        /** It adds these to each page of its log. */
+        List<Listed> inventedLines = List.of();
 
         private @Nullable StoreHost running;
         private @Nullable SimProcess process;
@@ -150,18 +155,22 @@ final class World {
                 @Override
                 public byte[] answer(Address caller, byte[] request, RpcTransport.Server server) {
                     byte[] answer = (lies.isEmpty() ? otherwise : liar).answer(caller, request, server);
-                    return allowsListing ? answer : withoutListing(answer);
+                    return allowsListing && inventedLines.isEmpty() ? answer : withOtherListing(answer);
                 }
             };
         }
 
-        private byte[] withoutListing(byte[] answer) {
+        private byte[] withOtherListing(byte[] answer) {
             try {
                 Response.Envelope given = Response.Envelope.parse(answer, key.view(), key.address());
-                if (!(given.response() instanceof Response.Listing)) return answer;
+                if (!(given.response() instanceof Response.Listing page)) return answer;
 
-                return new Response.Envelope(given.standing(), Response.Declined.as(Refusal.Reason.NOT_ALLOWED))
-                        .toBytes(key.seed());
+                List<Listed> lines = Stream.concat(page.lines().stream(), inventedLines.stream())
+                        .toList();
+                Response other = allowsListing
+                        ? new Response.Listing(lines, page.next(), page.more())
+                        : Response.Declined.as(Refusal.Reason.NOT_ALLOWED);
+                return new Response.Envelope(given.standing(), other).toBytes(key.seed());
             } catch (Malformed e) {
                 throw new AssertionError(e);
             }

@@ -94,13 +94,13 @@ final class Intake {
     /**
      * A resend of unread mail is stored, so that what follows it on its stream waits until the original has been shown. If there is no
      * room, the original's receipt counts for it, and its stream takes no new mail. Hosts may have lost an unread original in a break of
-     * which this run has not heard, so they are asked.
+     * which this run has not heard, so they are asked. One that its sender may withdraw counts for nothing.
      */
     private void confirmResendsWithoutRoom(List<Arrival> arrivals) throws StorageFailure {
         var originals = new TreeMap<Integer, Position>();
         for (int i = 0; i < arrivals.size(); i++) {
             Position original = LACKS_ROOM.contains(verdicts.get(i)) ? originalOf(keyOf(arrivals.get(i))) : null;
-            if (original != null) originals.put(i, original);
+            if (original != null && !ledger.mayBeWithdrawn(original)) originals.put(i, original);
         }
         var lost = new HashSet<>(storage.notOnTwo(List.copyOf(new TreeSet<>(originals.values()))));
         var ended = new HashSet<Source>();

@@ -420,6 +420,7 @@ public final class MailStore implements AutoCloseable {
     public boolean isEmpty(long networkTime) throws StorageFailure {
         var pass = new Pass(-1);
         try {
+            pass.reading.poll(); // That hears the third host too, since one of the first two may lie.
             return pass.read(networkTime).isEmpty() && !pass.reading.lacksLetter();
         } finally {
             pass.close();

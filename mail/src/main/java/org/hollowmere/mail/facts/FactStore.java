@@ -53,7 +53,7 @@ public interface FactStore {
     /**
      * The first phase of Paxos: writes a ballot, and then {@linkplain #list lists} at two hosts that have it.
      *
-     * @return the highest ballot that those hosts have. A higher one must be proven.
+     * @return the highest ballot that those hosts have, or the next if another run has bid this one first. Either must be proven.
      */
     long prepare(long ballot, Sink sink) throws StorageFailure;
 
@@ -71,7 +71,7 @@ public interface FactStore {
 
     LetterFeed letters();
 
-    /** As its header says. A file need not tell, since no letter turns up late there. */
+    /** As its header says. A file need not tell, since it stores no message behind the stream that withdraws it. */
     default Optional<Series> seriesOf(StoredLetter letter) {
         return Optional.empty();
     }

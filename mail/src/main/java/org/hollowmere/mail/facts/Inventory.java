@@ -18,6 +18,9 @@ final class Inventory {
     private final Table<Held> byLetter;
     private final Table<Position> erased;
 
+    /** The letters with keys that their senders may yet withdraw. */
+    private final Table<Position> withdrawable;
+
     /** For each stream, where the sweeper must begin. */
     private final Table<MessageName> due;
 
@@ -46,6 +49,7 @@ final class Inventory {
             return new Held(in.key(), name, letter);
         });
         erased = space.table(List::of, Table.Fields::position);
+        withdrawable = space.table(List::of, Table.Fields::position);
         due = space.names();
         deferred = space.names();
         given = space.names();
@@ -83,7 +87,16 @@ final class Inventory {
             byKey.remove(held);
             byLetter.remove(held);
         }
+        withdrawable.remove(letter.position);
         erased.add(letter.position);
+    }
+
+    void markWithdrawable(Position letter) {
+        withdrawable.add(letter);
+    }
+
+    boolean isWithdrawable(Position letter) {
+        return withdrawable.has(letter);
     }
 
     /** Another run has erased its predecessor, so it may be next. */

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * while it thinks, and never while it waits for the store.
  */
 public final class Ledger {
-    /** The low bits of a ballot are random, so that two routers hardly ever have the same. */
-    private static final int BALLOT_STEP = 1 << 15;
-
     /** After it is outbid, it waits for up to so many times as long as its last bid took. */
     private static final int BACKOFF_ROUNDS = 4;
 
@@ -31,6 +28,9 @@ public final class Ledger {
     private static final int MAX_PICKS_PER_BALLOT = 1 << 23;
 
     private static final Duration UNHEARD_HOST_WITHIN = Duration.ofSeconds(2);
+
+    /** The low bits of a ballot are random, so that two routers seldom bid the same. */
+    private final int ballotStep = Platform.current().bound("ballots in a round", 1 << 15, 1);
 
     private final FactStore store;
     private final Facts facts;
@@ -102,6 +102,9 @@ public final class Ledger {
             Object label = letter.label();
             if (label != null) it.learn(Fact.Label.of(letter, label.toString(), letter.sentAt()), false);
             it.learnFromErasures(letter);
+            if (letter.messages().stream().anyMatch(part -> part.key() != null)
+                    && store.seriesOf(letter).isPresent()
+                    && Withdrawals.mayCover(letter)) it.inventory().markWithdrawable(letter.position());
             boolean mayBeSpent = letter.first() <= it.inventory().highestAck(letter.stream());
             for (StoredLetter.Part part : letter.messages())
                 mayBeSpent = mayBeSpent || (part.key() != null && it.doneAs(part.key(), false) != null);
@@ -164,6 +167,11 @@ public final class Ledger {
             }
             return null;
         });
+    }
+
+    /** Of a letter with a key, which it has met: whether a reader may yet discard it as withdrawn. */
+    public boolean mayBeWithdrawn(Position letter) {
+        return think(it -> it.inventory().isWithdrawable(letter));
     }
 
     /** Those that readers have chosen, and that unacknowledged mail has. */
@@ -230,7 +238,7 @@ public final class Ledger {
     public boolean prepare() throws StorageFailure {
         ballot = 0;
         long known = Math.max(Math.max(highestBallot, store.listedBallot()), think(Facts::highestBallot));
-        long wanted = (known / BALLOT_STEP + 1) * BALLOT_STEP + random.nextInt(BALLOT_STEP);
+        long wanted = (known / ballotStep + 1) * ballotStep + random.nextInt(ballotStep);
         highestBallot = wanted; // It may be written even if this fails.
         long beganAt = think(Facts::beginListing);
         highestBallot = Math.max(wanted, store.prepare(wanted, fact -> learn(List.of(fact), false)));

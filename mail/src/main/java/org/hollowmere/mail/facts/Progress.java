@@ -28,6 +28,9 @@ final class Progress {
 
     private record GivenUp(Position letter, long rank, boolean willCome) {}
 
+    /** @param first the number of a stream's first message, negated, so that the latest stream comes first */
+    private record InSeries(long series, long first, long last) {}
+
     private final Table<Place> places;
     private final Table<Key> keys;
     private final Table<Shown> shown;
@@ -35,7 +38,7 @@ final class Progress {
     private final Table<Absent> absent;
     private final Table<GivenUp> givenUp;
     private final Table<MessageName> given;
-    private final Table<MessageName> metInSeries;
+    private final Table<InSeries> takenInSeries;
     private final Table<Labelled> labelled;
     private final Table<Long> due;
     private final Table<Long> stuck;
@@ -63,7 +66,8 @@ final class Progress {
                 it -> List.of(it.letter, it.rank, it.willCome),
                 in -> new GivenUp(in.position(), in.number(), in.flag()));
         given = space.names();
-        metInSeries = space.names();
+        takenInSeries = space.table(
+                it -> List.of(it.series, it.first, it.last), in -> new InSeries(in.number(), in.number(), in.number()));
         labelled = space.table(
                 it -> List.of(it.label, it.stream, it.isOwn), in -> new Labelled(in.number(), in.number(), in.flag()));
         due = space.numbers();
@@ -83,7 +87,7 @@ final class Progress {
         if (before <= forgottenBefore) return;
 
         forgottenBefore = before;
-        for (Table<?> table : List.of(places, keys, shown, absent, givenUp, given, metInSeries)) table.forget(before);
+        for (Table<?> table : List.of(places, keys, shown, absent, givenUp, given, takenInSeries)) table.forget(before);
     }
 
     Place placeIn(long stream) {
@@ -127,14 +131,15 @@ final class Progress {
         return mark == null ? -1 : mark.seq();
     }
 
-    void onMetInSeries(MessageName last) {
-        metInSeries.replace(last, last.stream());
+    /** It has taken those numbers of a {@link Series}, which are of one stream. */
+    void onTakenInSeries(long series, long first, long last) {
+        takenInSeries.replace(new InSeries(series, -first, last), series, -first);
     }
 
-    /** The highest number that it has met in a {@link Series}, or -1. */
-    long metInSeries(long series) {
-        MessageName mark = metInSeries.first(series);
-        return mark == null ? -1 : mark.seq();
+    /** The highest number that it has taken of the streams which begin below that one, or -1. */
+    long takenInSeries(long series, long below) {
+        var earlier = takenInSeries.from(series, 1 - below).iterator();
+        return earlier.hasNext() ? earlier.next().last : -1;
     }
 
     /** The one stream that this connection is shown under a reader's label, by {@link LabelUses#numberOf}. */

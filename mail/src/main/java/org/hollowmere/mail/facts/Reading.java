@@ -155,13 +155,15 @@ public final class Reading implements AutoCloseable {
 
     private List<Showing> takePage(long now) throws StorageFailure {
         page.forEach(ledger::meet);
-        Withdrawals withdrawals = ledger.think(facts -> new Withdrawals(facts, progress, page, ledger.store()));
-        unlessFull(() -> ledger.write(withdrawals.skips));
-        ledger.change(_ -> withdrawals.commit());
         for (int plans = 0; plans < MAX_PLANS; plans++) {
             List<Step> steps = ledger.think(facts -> Planner.plan(facts, reader, page, now));
-            if (steps.stream().anyMatch(it -> obstacleOf(it) instanceof Obstacle.Listing)) ledger.listAllThatAnswer();
-            else if (record(steps)) return ledger.think(facts -> commit(facts, steps));
+            if (steps.stream().anyMatch(it -> obstacleOf(it) instanceof Obstacle.Listing)) {
+                ledger.listAllThatAnswer();
+                continue;
+            }
+            Withdrawals withdrawals = ledger.think(facts -> new Withdrawals(facts, progress, steps, ledger.store()));
+            if (!withdrawals.skips.isEmpty() && unlessFull(() -> ledger.write(withdrawals.skips))) continue;
+            if (record(steps)) return ledger.think(facts -> commit(facts, steps, withdrawals));
         }
         throw new StorageFailure(
                 StorageFailure.Kind.LATE, "Another router is reading the mailbox too.", "Its mail comes in a moment.");
@@ -191,7 +193,8 @@ public final class Reading implements AutoCloseable {
         return true;
     }
 
-    private List<Showing> commit(Facts facts, List<Step> steps) {
+    private List<Showing> commit(Facts facts, List<Step> steps, Withdrawals withdrawals) {
+        withdrawals.commit();
         var showings = new ArrayList<Showing>();
         for (Step step : steps) {
             StoredLetter letter = step.letter();
@@ -363,12 +366,14 @@ public final class Reading implements AutoCloseable {
         void make() throws StorageFailure;
     }
 
-    /** For what can wait. Mail must be readable where there is no room, or none could ever be freed. */
-    private static void unlessFull(Write write) throws StorageFailure {
+    /** For what can wait. Mail must be readable where there is no room, or none could ever be freed. False if it was refused. */
+    private static boolean unlessFull(Write write) throws StorageFailure {
         try {
             write.make();
+            return true;
         } catch (StorageFailure e) {
             if (!e.isRefusal()) throw e;
+            return false;
         }
     }
 }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.mail.box.FactFormat;
 import org.hollowmere.mail.box.Storage.Item;
+import org.hollowmere.mail.box.Storage.Name;
 import org.hollowmere.mail.box.Storage.Section;
 import org.hollowmere.mail.box.Turns;
 import org.hollowmere.mail.facts.Fact;
@@ -45,6 +46,9 @@ final class HostedFacts {
 
     /** A record is extended for so long. It is dated at the end of that, so no floor passes one of its facts early. */
     private static final long SHARED_SECONDS = 3600;
+
+    /** Of a run's random number, below the ballot in a claim's version. */
+    private static final int CLAIM_BITS = 24;
 
     final LabelCompaction labels;
 
@@ -94,7 +98,13 @@ final class HostedFacts {
                 Stream.concat(FactFormat.SECTIONS.stream(), Stream.of(Section.MARKS))
                         .map(records.sealer::box)
                         .toList());
-        log = new LogReader(hosts, selection, HostCalls.NO_CREDENTIAL, this::isNews);
+        // Hosts are not asked for the labels' tombstones, but may give one for a label that they have listed.
+        Selection withErasedLabels = Selection.of(
+                Stream.concat(selection.kinds().stream(), Stream.of(RecordType.TOMBSTONE.ordinal()))
+                        .toList(),
+                Stream.concat(selection.boxes().stream(), Stream.of(records.sealer.boxOfTombstones(Section.LABELS)))
+                        .toList());
+        log = new LogReader(hosts, withErasedLabels, HostCalls.NO_CREDENTIAL, this::isNews);
     }
 
     /** Those in which another router's work would show: its acks, and its moves. */
@@ -148,11 +158,14 @@ final class HostedFacts {
 
     /** A host that lists before it has the ballot may yet take a lower one's picks, so its listing does not count. */
     long prepare(long ballot, FactStore.Sink sink) throws StorageFailure {
-        List<Entry> record = List.of(ballotRecord(ballot));
+        List<Entry> bid = List.of(
+                claim(MailFormat.RISING_CLAIM, ballot, writer),
+                claim(MailFormat.FALLING_CLAIM, ballot, ~writer),
+                ballotRecord(ballot));
         for (boolean ofAll = false; ; ofAll = true) {
-            Receipts receipts = ofAll ? hosts.writeToAll(record) : hosts.write(record);
-            long highest = highestBallot(ballot, receipts, record);
-            Set<Address> promised = receipts.took(record).standings().keySet();
+            Receipts receipts = ofAll ? hosts.writeToAll(bid) : hosts.write(bid);
+            long highest = highestBallot(ballot, receipts, bid, bid.size());
+            Set<Address> promised = receipts.took(bid).standings().keySet();
             Quorum both = list(ofAll, sink)
                     .without(host ->
                             Optional.of(Refusal.of(Refusal.Reason.UNREACHABLE)).filter(_ -> !promised.contains(host)));
@@ -268,8 +281,7 @@ final class HostedFacts {
                         && entry.version() > 0
                         && MailFormat.sectionOf(entry) == Section.ACKS)
                     sink.take(new Fact.Floor(entry.version() + ACKS_BEHIND_SECONDS));
-                else if (entry.isTombstone() && MailFormat.sectionOf(entry) == Section.LABELS)
-                    vanishedLabels.incrementAndGet();
+                else if (entry.isTombstone()) vanishedLabels.incrementAndGet();
                 known.add(entry.id(), entry.version());
             }
         }
@@ -308,26 +320,47 @@ final class HostedFacts {
     private long writeUnder(long ballot, List<Entry> facts) throws StorageFailure {
         var entries = new ArrayList<>(facts);
         entries.add(ballotRecord(ballot));
-        return highestBallot(ballot, hosts.write(entries), entries);
+        return highestBallot(ballot, hosts.write(entries), entries, 1);
     }
 
     private Entry ballotRecord(long ballot) {
         return records.sealer.seal(new Item(MailFormat.BALLOT, ballot, new byte[0]));
     }
 
-    /** The ballot is the last of the records. A host that claims a higher one must show it, or the third host is asked. */
-    private long highestBallot(long ballot, Receipts receipts, List<Entry> written) throws StorageFailure {
+    private Entry claim(Name name, long ballot, long rank) {
+        Entry claim = records.sealer.seal(
+                new Item(name, ballot << CLAIM_BITS | rank >>> (Long.SIZE - CLAIM_BITS), new byte[0]));
+        known.add(claim.id(), claim.version());
+        return claim;
+    }
+
+    /**
+     * A host that says that it has a higher version must show it, or the third host is asked.
+     *
+     * @param contested so many records at the end must not be outranked. The last is the ballot, and any others are claims.
+     */
+    private long highestBallot(long ballot, Receipts receipts, List<Entry> written, int contested)
+            throws StorageFailure {
         hosts.confirm(receipts.took(written));
-        if (withoutHigher(ballot, receipts, written).assurance().isAtLeast(Assurance.CONFIRMED)) return ballot;
-        long shown =
-                hosts.getHighest(written.getLast().id()).map(Entry::version).orElse(ballot);
-        if (shown > ballot) return shown;
-        hosts.confirm(withoutHigher(ballot, hosts.writeToAll(written), written));
+        if (withoutHigher(receipts, written, contested).assurance().isAtLeast(Assurance.CONFIRMED)) return ballot;
+        for (int i = written.size() - 1; i >= written.size() - contested; i--) {
+            long own = written.get(i).version();
+            if (receipts.where(i, it -> it.version() > own).standings().isEmpty()) continue;
+
+            long shown =
+                    hosts.getHighest(written.get(i).id()).map(Entry::version).orElse(own);
+            if (shown > own) return i == written.size() - 1 ? shown : ballot + 1;
+        }
+        hosts.confirm(withoutHigher(hosts.writeToAll(written), written, contested));
         return ballot;
     }
 
-    private static Quorum withoutHigher(long ballot, Receipts receipts, List<Entry> written) {
-        return new Receipts(receipts.took(written), receipts.holdings())
-                .where(written.size() - 1, it -> it.version() == ballot);
+    private static Quorum withoutHigher(Receipts receipts, List<Entry> written, int contested) {
+        Quorum hosts = receipts.took(written);
+        for (int i = written.size() - contested; i < written.size(); i++) {
+            long own = written.get(i).version();
+            hosts = new Receipts(hosts, receipts.holdings()).where(i, it -> it.version() == own);
+        }
+        return hosts;
     }
 }

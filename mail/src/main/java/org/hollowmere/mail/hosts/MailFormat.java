@@ -39,6 +39,11 @@ public final class MailFormat implements Format {
     /** Its version is the highest ballot for picks. No floor reaches it. */
     static final Name BALLOT = new Name(Section.MARKS, new Position(0xffff_ffffL, 0, 3));
 
+    /** Each bid writes both. Their versions put the runs that bid one ballot in opposite orders, so the later finds one of them higher. */
+    static final Name RISING_CLAIM = new Name(Section.MARKS, BALLOT.position().withCount(4));
+
+    static final Name FALLING_CLAIM = new Name(Section.MARKS, BALLOT.position().withCount(5));
+
     /** The {@link Entry#kind}s. */
     public enum RecordType {
         SEALED,
@@ -86,6 +91,10 @@ public final class MailFormat implements Format {
 
         Tag box(Section section) {
             return boxOf(owner, section, RecordType.SEALED);
+        }
+
+        Tag boxOfTombstones(Section section) {
+            return boxOf(owner, section, RecordType.TOMBSTONE);
         }
 
         RecordId id(Name name) {

@@ -184,17 +184,6 @@ class ReadingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/two-runs-draw-one-ballot.md", withExceptions = AssertionError.class)
-    void twoRunsThatDrawTheSameBallotDoNotBothHoldIt() throws Exception {
-        long seed = hosts.now;
-        Run one = run();
-        hosts.now = seed;
-        Run other = run();
-
-        assertThat(List.of(one.ledger.prepare(), other.ledger.prepare())).contains(false);
-    }
-
-    @Test
     void aLiarWhoSplitsAnElectionLosesNothing() throws Exception {
         hosts.hasLiar = true;
         hosts.store(first.write(true, "k"), 1);

@@ -55,6 +55,58 @@ class WithdrawalsTest {
     }
 
     @Test
+    void oneThatCameInTimeButMustWaitIsWithdrawnWithWhatItWaitsFor() throws Exception {
+        Sender first = stream(1, true, 0, 0);
+        StoredLetter late = first.write(true, "failed");
+        hosts.store(first.write(false, "failed behind it"), NOBODY);
+        stream(2, true, 2, 2).send("later");
+        var run = new Run(hosts, 0);
+        assertThat(run.read()).containsExactly("later");
+
+        hosts.store(late, NOBODY);
+
+        assertThat(run.read()).isEmpty();
+        assertThat(hosts.discarded).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStreamThatIsMetAfterALaterOneStillWithdraws(boolean inOnePage) throws Exception {
+        StoredLetter late = stream(1, false, 0, 0).write(true, "failed");
+        StoredLetter second = stream(2, false, 1, 1).write(true, "second");
+        StoredLetter third = stream(3, false, 2, 0).send("third");
+        hosts.comesFirst = third.position()::equals;
+        var run = new Run(hosts, NOBODY);
+        if (!inOnePage) run.read();
+        hosts.store(second, NOBODY);
+        assertThat(run.read()).endsWith("second");
+
+        hosts.store(late, NOBODY);
+
+        assertThat(run.read()).isEmpty();
+    }
+
+    @Test
+    void soDoesOneWhoseFirstLetterWasErasedAsARepeat() throws Exception {
+        Sender first = stream(1, true, 0, 0);
+        first.send("keyed");
+        var run = new Run(hosts, NOBODY);
+        run.read();
+        run.ack(run.shown.getFirst());
+        StoredLetter late = first.write(true, "failed");
+        Sender second = stream(2, true, 2, 2);
+        run.ledger.meet(second.send("keyed"));
+        run.sweeper.sweep(true);
+        assertThat(hosts.erased).hasSize(2);
+        second.send("later");
+        assertThat(run.read()).containsExactly("later");
+
+        hosts.store(late, NOBODY);
+
+        assertThat(run.read()).isEmpty();
+    }
+
+    @Test
     void aConfirmedOneIsShownHoweverLateItIsMet() throws Exception {
         StoredLetter late = stream(1, true, 0, 0).write(true, "confirmed", "its receipt was cut off");
         stream(2, true, 2, 1).send("later");
