@@ -9,8 +9,11 @@ In the search, their quotas were 1.3 MB and the letters had 400 kB. At usual siz
 
 **Cause.** [Arbiters](../decisions/arbiters.md) need one host that has everything. Raising the quota or the disk of any one host is enough to open the group.
 
+None of these has been built.
+
 | cure | what is wrong with it |
 | --- | --- |
 | A host that is alone refuses mail | It is then of no use to a client that still reaches another host, from which it is only cut off |
+| It takes only so much while it is alone, and new mail leaves twice that free for copies | A host would have to know which of its mail no other has, across restarts. With one host dead and the two others cut off from each other, confirmed mail would stop at that limit |
 | A closed group copies beyond its quota | It helps only where the disk has room, and lets a liar's junk take that |
 | A read of all three counts although none has caught up | Every reader would have to wait for all three, and write to all three. It has not been modelled |

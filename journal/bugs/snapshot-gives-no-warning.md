@@ -21,5 +21,5 @@ On real processes, with an ext4 image that was copied and put back, both kinds o
 | A reader that stays up, and gives back the file's count of changes | A new field in the socket and three libraries, for a reader that outlives the rollback. On the same machine, the memory does that for it |
 | A dirty mark on machines with no such memory too | Every killed process would warn for a week |
 
-**What it costs.** A power cut now changes `unbroken_since`, and warns for seven days, though it loses nothing. So does a kill, if the memory is gone before the next start.
+**What it costs.** A power cut [now changes `unbroken_since`](power-cut-passes-for-a-snapshot.md), and warns for seven days, though it loses nothing. So does a kill, if the memory is gone before the next start.
 Until the next reboot, each such mailbox leaves a folder of 8 KiB in `/dev/shm`, whose name says nothing of it. Each commit writes one page there, which was not timed.

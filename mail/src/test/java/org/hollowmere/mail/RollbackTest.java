@@ -103,6 +103,24 @@ class RollbackTest {
     }
 
     @Test
+    @ExpectedToFail("journal/bugs/power-cut-passes-for-a-snapshot.md")
+    void aPowerCutIsNoAlarm() throws Exception {
+        assertThat(afterAPowerCut().restored()).isFalse();
+    }
+
+    @Test
+    void andItsWarningDoesNotSayThatThereWasACopy() throws Exception {
+        assertThat(afterAPowerCut().warning("box").orElseThrow()).contains("or after a power cut");
+    }
+
+    private Continuity afterAPowerCut() throws Exception {
+        store(1);
+        shell("touch mail/box.db-open");
+        memory.reboot();
+        return store(2);
+    }
+
+    @Test
     void aKillIsNoAlarmAndNorIsAnOrderlyReboot() throws Exception {
         Continuity before = store(1);
         shell("touch mail/box.db-open");

@@ -2,6 +2,7 @@ package org.hollowmere.lab.drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.lab.drops.MailModel.Mail;
@@ -17,8 +18,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** How long senders and a reader wait for a whole mailbox's hosts, in virtual time. */
 @Tag("slow")
 class RoundTripsTest {
-    /** A message takes 300 to 600 ms each way, and a write may wait a moment for its turn. Two round trips take 1,800 on average. */
-    private static final long ROUND_TRIP_MILLIS = 1_300;
+    /** A message takes 300 to 600 ms each way, and a write may wait an eighth of a round trip for its turn. */
+    private static final long LONGEST_MILLIS = 1_200 + 1_200 / 8;
+
+    /** The slower of two hosts takes 970 ms on average, and the wait for a turn 120. Two round trips take 1,800 or more. */
+    private static final double AVERAGE_MILLIS = 1_150;
 
     enum FirstHost {
         UP,
@@ -69,9 +73,10 @@ class RoundTripsTest {
                 }
             }
 
-            assertThat(receipts.getMax()).isLessThan(ROUND_TRIP_MILLIS);
-            assertThat(dropReceipts.getMax()).isLessThan(ROUND_TRIP_MILLIS);
-            assertThat(acks.getMax()).isLessThan(ROUND_TRIP_MILLIS);
+            for (LongSummaryStatistics waits : List.of(receipts, dropReceipts, acks)) {
+                assertThat(waits.getMax()).isLessThan(LONGEST_MILLIS);
+                assertThat(waits.getAverage()).isLessThan(AVERAGE_MILLIS);
+            }
         });
     }
 

@@ -38,7 +38,7 @@ public record Continuity(long since, boolean restored, long restoredBy, boolean 
         Instant time = Instant.ofEpochMilli(since).truncatedTo(ChronoUnit.SECONDS);
         String what = hasHosts
                 ? "Two hosts of the mailbox %s were out of service together until %s. If both came back with old or empty disks, mail"
-                : "The mailbox %s was started from a copy, or empty in place of a lost file, at %s. A power cut looks the same, but loses nothing. Otherwise mail";
+                : "The mailbox %s was started from a copy, empty in place of a lost file, or after a power cut or a crash of its machine, at %s. A power cut or a crash loses nothing, but can look like a copy. Otherwise mail";
         return Optional.of(what.formatted(mailbox, time)
                 + " that it had confirmed may be lost, and mail that you have read may be shown"
                 + " again. Ask your senders to repeat what may be missing.");
