@@ -141,6 +141,12 @@ final class DrawnMailStory {
         return this;
     }
 
+    /** With a lying host, while the two others always answer. */
+    DrawnMailStory besideALiarAlone() {
+        mischief = Mischief.ofALiarAlone(world, model);
+        return this;
+    }
+
     /** Each router opens the mailbox, and is killed a little later each time, so at every round trip of the upgrade. */
     DrawnMailStory killedInTheUpgrade() throws IOException {
         List<MailRouter> owners = routers.getFirst().hasFile() ? routers.subList(0, 1) : routers;
@@ -202,6 +208,7 @@ final class DrawnMailStory {
             router.leave();
         }
         world.sleep(70);
+        model.onHonestHostsHeard();
         if (routers.getFirst().hasFile() || isRevoked) token = world.token("another", 1 << 30);
         MailRouter last = routers.getFirst().hasFile() ? routers.getFirst() : pick(routers);
         MailRouter reader = last.hasFile() || oneIn(2) ? last : new MailRouter(world, model, keys);
@@ -226,6 +233,7 @@ final class DrawnMailStory {
         world.sleep(70);
         if (routers.getFirst().hasFile() || !world.hosts.stream().allMatch(World.Host::serves)) return;
         for (MailRouter each : routers) each.kill();
+        model.onHonestHostsHeard();
         var router = new MailRouter(world, model, keys);
         if (router.tryToOpen(token)) router.readOn().checkHasSeenAll();
         router.kill();
@@ -236,7 +244,7 @@ final class DrawnMailStory {
         // Until its file has moved, any other router would have another mailbox.
         int index = routers.getFirst().hasFile() ? 0 : random.nextInt(routers.size());
         MailRouter router = routers.get(index);
-        if (oneIn(6) && !mischief.isSteady()) fault(router);
+        if (oneIn(6) && mischief.allowsFaults()) fault(router);
         if (oneIn(30)) router.restart();
         switch (random.nextInt(router.hasReader() ? 0 : -4, 16)) {
             case 0, 1, 2 -> sendByAddress(router);

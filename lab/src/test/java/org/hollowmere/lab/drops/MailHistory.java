@@ -69,6 +69,7 @@ final class MailHistory {
             case "deleted" -> model.sentDeletions.get(parseInt(fields[0])).onAnswered(Reply.valueOf(fields[1]));
             case "killed" -> model.onKilled(fields[0]);
             case "excuse" -> model.excuse(MailModel.Excuse.valueOf(fields[0]));
+            case "heard" -> model.onHonestHostsHeard();
             case "#" -> model.log(String.join(" ", fields));
             default -> throw new IllegalArgumentException("unknown event: " + words[1]);
         }

@@ -36,7 +36,7 @@ final class MailModel {
 
     /** Why less is promised of some mail. */
     enum Excuse {
-        /** While the honest signer is unheard, a liar can have mail repeated or renamed, or a repeat withheld. */
+        /** While the honest signer is unheard, a liar can have mail repeated or renamed, or a repeat withheld: see {@link #onHonestHostsHeard}. */
         LIAR,
         /** A failed letter may then be shown from one host, and be gone later. */
         FULL_DISK,
@@ -139,10 +139,14 @@ final class MailModel {
             checkLabel(showing);
             if (!mayBeForgotten(mail)) {
                 check(mail.showings.stream().noneMatch(it -> it.connection.equals(this)), "shown twice", text);
-                if (!excuses.contains(Excuse.LIAR)) checkSteady(showing, again);
+                if (!mayBeMisled()) checkSteady(showing, again);
             }
             mail.showings.add(showing);
             shown.add(showing);
+        }
+
+        private boolean mayBeMisled() {
+            return mayLiarMislead(openedAt);
         }
 
         /** A label names one stream on a connection. That is the one which it has opened, if it has used the label once. */
@@ -210,13 +214,18 @@ final class MailModel {
                     "false gap",
                     copy.text);
             if (mail.copies.stream().anyMatch(it -> hasExpired(it) || mayBeLone(it))) return;
+            // Its name must be steady all the same.
+            boolean mayHaveTwoPicks =
+                    mail.showings.stream().anyMatch(it -> it.connection.mayBeMisled() && it.copy != copy);
             for (Showing first : mail.showings) {
+                if (first.connection.mayBeMisled()) continue;
+
                 boolean isSame = first.stream.equals(next.stream)
                         || isLabelInDoubt(copy)
                         || (excuses.contains(Excuse.FORGETS_LABELS)
                                 && (first.stream.equals(first.id) || next.stream.equals(next.id)))
                         || (first.at <= upgradedAt && first.isUnderRoutersLabel() && !next.isUnderRoutersLabel());
-                check(first.copy == copy && first.seq == next.seq && isSame, "renamed", copy.text);
+                check((first.copy == copy || mayHaveTwoPicks) && first.seq == next.seq && isSame, "renamed", copy.text);
                 check(first.id.equals(next.id) || first.id.equals(NO_ID), "under another id", copy.text);
             }
         }
@@ -354,6 +363,7 @@ final class MailModel {
         private final int number = sentDeletions.size();
         private final String router;
         private final boolean hasDrop;
+        private final long sentAt = clock;
         private boolean isKilled;
 
         private final List<Copy> stored =
@@ -369,7 +379,7 @@ final class MailModel {
         void onAnswered(Reply reply) {
             record("deleted", number, reply);
             // A letter that a liar has hidden from it stays owed.
-            for (Copy copy : reply == Reply.DONE && !excuses.contains(Excuse.LIAR) ? stored : List.<Copy>of())
+            for (Copy copy : reply == Reply.DONE && !mayLiarMislead(sentAt) ? stored : List.<Copy>of())
                 check(!isOwed(copy) || (!hasDrop && copy.expiresAt != NEVER), "deleted with its mail", copy.text);
             end(reply != Reply.REFUSED);
         }
@@ -403,6 +413,7 @@ final class MailModel {
     private final StringBuilder history = new StringBuilder();
     private long clock;
     private long upgradedAt;
+    private long honestHostsHeardAt = NEVER;
 
     /** @param now the true time, in Unix milliseconds */
     MailModel(LongSupplier now) {
@@ -466,6 +477,14 @@ final class MailModel {
         if (excuse == Excuse.UPGRADE) upgradedAt = clock;
     }
 
+    /** From now to the story's end. A liar then excuses nothing on a later connection. */
+    void onHonestHostsHeard() {
+        if (honestHostsHeardAt != NEVER) return;
+
+        record("heard");
+        honestHostsHeardAt = ++clock;
+    }
+
     Copy copy(String text) {
         return requireNonNull(byText.get(text), text);
     }
@@ -497,6 +516,10 @@ final class MailModel {
         return streams.computeIfAbsent(name, _ -> new ArrayList<>());
     }
 
+    private boolean mayLiarMislead(long begunAt) {
+        return excuses.contains(Excuse.LIAR) && begunAt < honestHostsHeardAt;
+    }
+
     private boolean isOwed(Copy copy) {
         return copy.storedUntil > 0 && !hasExpired(copy) && acks.stream().noneMatch(it -> it.mayName(copy.mail));
     }
@@ -505,8 +528,10 @@ final class MailModel {
     private boolean mayBeOvertaken(Copy copy) {
         Mail mail = copy.mail;
         // Beside a liar, an ack that has passed a repeat can look like the message's own.
-        boolean isPassed = excuses.contains(Excuse.LIAR)
-                && acks.stream().flatMap(it -> it.upTo.copy.before().stream()).anyMatch(it -> it.mail == mail);
+        boolean isPassed = acks.stream()
+                .filter(it -> it.on.mayBeMisled())
+                .flatMap(it -> it.upTo.copy.before().stream())
+                .anyMatch(it -> it.mail == mail);
         if (isPassed && !mail.showings.isEmpty()) return true;
         // An earlier release kept no trace of a resend.
         boolean mayBeUnstored = (isOfEarlierRelease || copy.sentAt <= upgradedAt) && mail.copies.getFirst() != copy;

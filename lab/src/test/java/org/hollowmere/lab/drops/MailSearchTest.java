@@ -32,6 +32,7 @@ class MailSearchTest {
      * Takes a first seed and a count. It prints the story of a single seed that fails, and else one line for each. With {@code begin}
      * or {@code end}, and a folder, it tells only that part of each story, and the folder has what lies between. With {@code small},
      * its routers have tiny bounds, as they have at the end of a story with an odd seed. With {@code full}, its hosts have little room too.
+     * With {@code liar}, a lying host is the only fault of the hosts.
      */
     static void main(String[] arguments) throws Exception {
         long first = Long.parseLong(arguments[0]);
@@ -46,7 +47,6 @@ class MailSearchTest {
                             seed,
                             world -> showings.put("messages shown", (long)
                                     storyOf(world, arguments.length > 2 ? arguments[2] : "")
-                                            .hostile()
                                             .tell()));
                 return new Search.Result(List.of(), showings);
             } catch (AssertionError e) {
@@ -59,10 +59,12 @@ class MailSearchTest {
 
     private static DrawnMailStory storyOf(World world, String kind) throws Exception {
         return switch (kind) {
-            case "" -> new DrawnMailStory(world);
-            case "small" -> DrawnMailStory.withSmallBounds(world);
-            case "full" -> DrawnMailStory.withSmallBounds(world).withSmallHosts();
-            default -> throw new IllegalArgumentException("A story is small or full, and not " + kind);
+            case "" -> new DrawnMailStory(world).hostile();
+            case "small" -> DrawnMailStory.withSmallBounds(world).hostile();
+            case "full" ->
+                DrawnMailStory.withSmallBounds(world).withSmallHosts().hostile();
+            case "liar" -> new DrawnMailStory(world).besideALiarAlone();
+            default -> throw new IllegalArgumentException("A story is small, full or liar, and not " + kind);
         };
     }
 
@@ -115,6 +117,14 @@ class MailSearchTest {
     }
 
     @Test
+    void norDoesALiarRepeatOrRenameAnyWhileTheOthersAnswer() throws Exception {
+        var showings = new ArrayList<Integer>();
+        for (int i = 43; i <= 48; i++)
+            World.run(Seeds.of(i), world -> showings.add(storyOf(world, "liar").tell()));
+        assertThat(showings).anyMatch(count -> count > 50);
+    }
+
+    @Test
     void norDoCachesPagesAndPeriodsThatAStoryOutgrows() throws Exception {
         var showings = new ArrayList<Integer>();
         for (int i = 25; i <= 36; i++)
@@ -129,9 +139,7 @@ class MailSearchTest {
     void norDoHostsThatAFewLettersFill() throws Exception {
         var showings = new ArrayList<Integer>();
         for (int i = 37; i <= 42; i++)
-            World.run(
-                    Seeds.of(i),
-                    world -> showings.add(storyOf(world, "full").hostile().tell()));
+            World.run(Seeds.of(i), world -> showings.add(storyOf(world, "full").tell()));
         assertThat(showings).anyMatch(count -> count > 50);
     }
 
@@ -190,17 +198,13 @@ class MailSearchTest {
     @ParameterizedTest
     @ValueSource(longs = {9001316, 9002357})
     void storiesOfSmallHostsThatOnceFailed(long seed) throws Exception {
-        World.run(
-                seed,
-                world -> assertThat(storyOf(world, "full").hostile().tell()).isPositive());
+        World.run(seed, world -> assertThat(storyOf(world, "full").tell()).isPositive());
     }
 
     @ParameterizedTest
     @ValueSource(longs = {9002224, 9003233})
     void storiesOfLabelsThatAConnectionHadForgotten(long seed) throws Exception {
-        World.run(
-                seed,
-                world -> assertThat(storyOf(world, "small").hostile().tell()).isPositive());
+        World.run(seed, world -> assertThat(storyOf(world, "small").tell()).isPositive());
     }
 
     @Test

@@ -32,30 +32,43 @@ final class Mischief {
     /** The liar then always signs and denies, and the others are together only now and then, to share the letters. */
     private final boolean isSteady;
 
+    /** Nothing then keeps the others apart, or from any client. */
+    private final boolean isLiarAlone;
+
     private final List<Runnable> cuts = new ArrayList<>();
     private boolean hasLied;
 
-    private Mischief(World world, MailModel model, boolean mayLie, boolean mayErr) {
+    private Mischief(World world, MailModel model, boolean mayLie, boolean mayErr, boolean isLiarAlone) {
         this.world = world;
         this.model = model;
         random = world.stream("mischief");
-        hasLiar = oneIn(3) && mayLie;
+        this.isLiarAlone = isLiarAlone;
+        hasLiar = (oneIn(3) && mayLie) || isLiarAlone;
         hasWrongClocks = oneIn(2) && mayErr;
-        hasFullHost = oneIn(4) && hasLiar;
+        hasFullHost = oneIn(4) && hasLiar && !isLiarAlone;
         fullness = oneIn(2) ? 0 : World.FULL;
         isSteady = oneIn(3) && hasLiar && !hasFullHost;
     }
 
     static Mischief none(World world, MailModel model) {
-        return new Mischief(world, model, false, false);
+        return new Mischief(world, model, false, false, false);
     }
 
     static Mischief ofClocks(World world, MailModel model) {
-        return new Mischief(world, model, false, true);
+        return new Mischief(world, model, false, true, false);
     }
 
     static Mischief any(World world, MailModel model) {
-        return new Mischief(world, model, true, true);
+        return new Mischief(world, model, true, true, false);
+    }
+
+    static Mischief ofALiarAlone(World world, MailModel model) {
+        model.onHonestHostsHeard();
+        return new Mischief(world, model, true, false, true);
+    }
+
+    boolean allowsFaults() {
+        return !isSteady && !isLiarAlone;
     }
 
     boolean hasLiar() {
@@ -72,6 +85,7 @@ final class Mischief {
         if (!hasLiar) return;
         if (isSteady && !hasLied) lie(new Denial(4, 0, true), List.of());
         else if (!isSteady && oneIn(15)) lie();
+        if (isLiarAlone) return;
         if (oneIn(isSteady && cuts.isEmpty() ? 4 : 12)) split(clients);
         else if (oneIn(isSteady ? 60 : 30)) rejoin();
         keepFull(fullness);
