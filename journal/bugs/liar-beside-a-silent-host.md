@@ -27,3 +27,5 @@ For a deletion, put a letter in place of the ack.
 | Four hosts, and quorums of three | It works, and is another store |
 | Delete only while all three answer | Any one host could then keep a mailbox from being deleted, or moved to another group, just by its silence. The owner of a mailbox cannot replace a host. An overlooked letter, by contrast, is there when the mailbox is opened again |
 | Keep acks on the router's disk too | It helps only a reader who stays on that disk, and hosted mail promises to need none. It would leave a record there of when mail was read |
+
+The search excuses this only on connections that began before both honest hosts were heard again. A keyed message that was shown in two copies meanwhile may go on changing between them, under one name (seed 7710117).
