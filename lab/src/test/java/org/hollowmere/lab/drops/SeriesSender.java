@@ -68,8 +68,9 @@ final class SeriesSender {
     }
 
     /**
+     * Returns what ends the fault, if it has made one.
+     *
      * @param router where a new stream to the address arrives
-     * @return what ends the fault, if it has made one
      */
     Optional<Runnable> step(MailRouter router, boolean mayCutHosts) throws Exception {
         if (!oneIn(10)) return Optional.empty();
