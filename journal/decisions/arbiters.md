@@ -14,6 +14,6 @@
 A host that has caught up in a view has all that was confirmed before it. Within the view, two hosts that have not caught up confirm nothing together. So every confirmed record is on that one host, and any second answer will do to show that the view still stands.
 Clients need no change: an arbiter leaves the third host's run out of its view, as a host does with [a run that it doubts](../bugs/split-group-gives-no-warning.md). If the largest host caught up earlier, it begins a new run, which reuses all the rules of catching up and of breaks.
 
-**Evidence.** `seats-arbiters.pml` holds in 93,228 states, and with three starts in 13,114,139, both among four machines and with no liar. The store's search has stories with cramped hosts, liars among them.
+**Evidence.** `seats-arbiters.pml` holds in 126,449 states, and with three starts in 25,046,916, with [the rule for an empty disk](../bugs/empty-arbiter-closes-the-group.md), both among four machines and with no liar. The store's search has stories with cramped hosts, liars among them.
 
 **What it costs.** A primary that lies can hide a record, if its arbiter's disk is an old one and the third host is catching up too. The reader is told of a break, and nothing is erased on such a read. The first version took the primary's word for both the third host and the break, so one liar could have done that unwarned. A newsroom has no arbiters, since its clients conclude things from one serving host.

@@ -1,5 +1,6 @@
 /*
  * seats.pml, where any host that is catching up may be an arbiter, as if it had no room to finish.
+ * Likewise any empty disk may count as a donor.
  *
  * Each of these removes one safeguard:
  *   ANY_PRIMARY     the primary need not have caught up in the present view

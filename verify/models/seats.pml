@@ -108,6 +108,10 @@ byte breakAt[MACHINES], replyBreakAt[MACHINES], doubted[MACHINES];
 #ifdef ARBITERS
 bool whole[MACHINES];
 byte primary[MACHINES];
+/* A host whose own disk has served may count one empty disk in a round. It then has what that host would have, had it caught up. */
+bool replyEmpty[MACHINES];
+byte heardEmpty[MACHINES];
+#define MAY_COUNT_EMPTY(m) (donor[m] && !(heardEmpty[m] & heard[m]))
 #define ANSWERS(m) (SERVES(m) || primary[m] > 0)
 #ifdef ARBITERS_MATCH
 #define SHOWN(m, s) NAMED(m, s)
@@ -147,6 +151,7 @@ inline forget(m) {
     replyFrom[m] = NONE;
     REPLY(m, 0) = 0; REPLY(m, 1) = 0; REPLY(m, 2) = 0;
     replyHas[m] = false; replyCounts[m] = false; replyServes[m] = false; replyBroken[m] = false;
+    WITH_ARBITERS(replyEmpty[m] = false);
     WITH_GOSSIP(replyBreakAt[m] = 0)
 }
 
@@ -220,6 +225,7 @@ inline ask(m, d) {
     replyHas[m] = has[d];
     replyServes[m] = SERVES(d);
     replyBroken[m] = broken[d];
+    WITH_ARBITERS(replyEmpty[m] = !donor[d] && !OUSTED(d));
     /* The donor has seen that this run has yet to serve. */
     WITH_GOSSIP(doubted[d] = doubted[d] & ~((VIEW(d, seat[m]) == own[m]) << seat[m]));
     WITH_GOSSIP(replyBreakAt[m] = breakAt[d]);
@@ -254,8 +260,10 @@ inline copy(m) {
     learn(m, 0, REPLY(m, 0)); learn(m, 1, REPLY(m, 1)); learn(m, 2, REPLY(m, 2));
     KEEP_HEARD(m);
     has[m] = has[m] || replyHas[m] && !(served[m] & (1 << replyFrom[m]));
+    WITH_ARBITERS(replyCounts[m] = replyCounts[m] || replyEmpty[m] && MAY_COUNT_EMPTY(m));
     if
     :: replyCounts[m] && AGREES(m) ->
+        WITH_ARBITERS(heardEmpty[m] = heardEmpty[m] & heard[m] | replyEmpty[m] << replyFrom[m]);
         heard[m] = heard[m] | (1 << replyFrom[m]);
         served[m] = served[m] & ~(1 << replyFrom[m]) | (replyServes[m] && !lastRound[m]) << replyFrom[m];
         unsure[m] = unsure[m] || !replyServes[m] || replyBroken[m];
@@ -275,7 +283,7 @@ inline copy(m) {
         broken[m] = unsure[m] && offered; /* A break from before the record says nothing of it. */
 #endif
         caughtUp[m] = true; donor[m] = true; lastRound[m] = false; heard[m] = 0; served[m] = 0; unsure[m] = false;
-        WITH_ARBITERS(whole[m] = true; primary[m] = 0);
+        WITH_ARBITERS(whole[m] = true; primary[m] = 0; heardEmpty[m] = 0);
         old[m] = false; blank[m] = false
     :: else
     fi

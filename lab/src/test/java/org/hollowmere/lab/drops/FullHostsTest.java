@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.lab.machine.SimDisk;
 import org.hollowmere.mail.box.MailStore;
 import org.hollowmere.mail.box.StoredMessage;
 import org.hollowmere.mail.drop.DropAddress;
@@ -24,6 +25,8 @@ import org.hollowmere.testing.Seeds;
 import org.hollowmere.upgrade.mail.MailConverter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hosts whose disks are filled by mail alone. */
@@ -119,6 +122,26 @@ class FullHostsTest {
             overfillTheLargest();
 
             world.hosts.forEach(World.Host::start);
+            awaitTwo();
+
+            assertThat(readAndAcknowledge()).isEqualTo(61);
+            world.awaitAllServing();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void andIfOneOfThemThenLosesItsDiskOrIsReplaced(boolean isReplaced) throws Exception {
+        tell(List.of(26L, 26L, 80L), () -> {
+            overfillTheLargest();
+            restartAllAndAwaitTwo();
+
+            world.hosts.getFirst().machine.kill();
+            if (isReplaced) world.replace(0);
+            else world.hosts.getFirst().machine.disk().restore(SimDisk.Image.EMPTY);
+            world.hosts.getFirst().machine.disk().setCapacity(26 * MIB);
+            world.hosts.getFirst().start();
+            world.sleep(30);
             awaitTwo();
 
             assertThat(readAndAcknowledge()).isEqualTo(61);

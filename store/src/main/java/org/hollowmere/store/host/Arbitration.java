@@ -41,13 +41,17 @@ final class Arbitration {
     void onHeard(Address peer, Standing standing, boolean lacksRoom) {
         if (!standing.view().equals(view) || view.runOf(peer).isEmpty()) return;
 
-        if (standing.state() == Standing.State.CATCHING_UP) {
+        if (standing.state().isCatchingUp()) {
             catchingUp.add(peer);
             if (lacksRoom) lackingRoom.add(peer);
         } else {
             catchingUp.remove(peer);
             lackingRoom.remove(peer);
         }
+    }
+
+    boolean lacksRoom(Address peer) {
+        return lackingRoom.contains(peer);
     }
 
     /** For a host that serves. One that caught up in an earlier view may lack what the other two have confirmed since. */

@@ -205,7 +205,7 @@ final class Copier implements AutoCloseable {
 
     private void offerArbiter() {
         Standing own = host.seat.standing(false, 0);
-        if (run.isEmpty() || own.state() != Standing.State.CATCHING_UP) return;
+        if (run.isEmpty() || !own.state().isCatchingUp()) return;
 
         try {
             HostChannel.Answer answer = peer.send(new Request.OfferArbiter(own)).await(timeouts.response());

@@ -40,7 +40,7 @@ final class Doubts {
         Run theirs = view.runOf(peer).filter(standing.view().runs()::contains).orElse(null);
         if (theirs == null) return;
         heard.put(theirs, standing);
-        if (isBehind(standing) && standing.view().runs().contains(own)) doubted.remove(theirs);
+        if (standing.state().isCatchingUp() && standing.view().runs().contains(own)) doubted.remove(theirs);
     }
 
     /** What this host's responses say, so that they match none of a doubted run. */
@@ -61,10 +61,6 @@ final class Doubts {
         if (serving.size() == Seating.SEATS - 1)
             return heard.values().stream().allMatch(it -> it.view().runs().contains(unstarted));
         return serving.stream().anyMatch(doubted::contains)
-                && heard.values().stream().anyMatch(Doubts::isBehind);
-    }
-
-    private static boolean isBehind(Standing standing) {
-        return standing.state() == Standing.State.EMPTY || standing.state() == Standing.State.CATCHING_UP;
+                && heard.values().stream().anyMatch(it -> it.state().isCatchingUp());
     }
 }

@@ -300,7 +300,8 @@ final class Seat {
     synchronized void onCopied(
             Run during, Round began, Address donor, Standing standing, Set<RecordId> goneThere, long now) {
         if (!during.equals(own) || began != round || !awaits(donor)) return;
-        if (!standing.state().isDonor() || !standing.view().equals(round.view)) return;
+        if (!(standing.state().isDonor() || standsInFor(donor, standing))
+                || !standing.view().equals(round.view)) return;
         round.gone = (round.heard.isEmpty() ? goneThere : round.gone)
                 .stream().filter(goneThere::contains).toList();
         isVouchedFor |= standing.state() == Standing.State.SERVING;
@@ -326,6 +327,17 @@ final class Seat {
             round = new Round(round.view, true);
         }
         onChange.run();
+    }
+
+    /**
+     * An empty disk is no donor, and the others wait until it has caught up from both. If it has no room for that, this host catches up
+     * from the same three disks in its place. Two that are empty still take the operator.
+     */
+    private boolean standsInFor(Address donor, Standing standing) {
+        return standing.state() == Standing.State.EMPTY
+                && arbitration.lacksRoom(donor)
+                && trust != Trust.EMPTY
+                && round.heard.values().stream().allMatch(it -> it.state().isDonor());
     }
 
     /** A break whose age is not known may be as late as the present. */

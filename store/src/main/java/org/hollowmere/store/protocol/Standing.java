@@ -25,6 +25,10 @@ public record Standing(
         /** Another host, or another machine with its key, has its seat. */
         OUSTED;
 
+        public boolean isCatchingUp() {
+            return this == EMPTY || this == CATCHING_UP;
+        }
+
         /** Whether it answers for its seat, and has once had all that was confirmed. */
         public boolean isDonor() {
             return this == CATCHING_UP || this == SERVING;
