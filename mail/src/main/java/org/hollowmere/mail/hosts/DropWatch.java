@@ -3,6 +3,7 @@ package org.hollowmere.mail.hosts;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import org.hollowmere.core.crypto.Address;
@@ -30,6 +31,8 @@ final class DropWatch implements AutoCloseable {
 
         void onPushedByOne(Position position);
 
+        boolean hasMet(Position position);
+
         /** Every few seconds. True if there is news for the reader. */
         boolean onTick();
     }
@@ -40,6 +43,7 @@ final class DropWatch implements AutoCloseable {
     private final Listener listener;
     private final Runnable onNews;
     private final SequencedMap<Position, Heard> heardOnce = new LinkedHashMap<>();
+    private final Recent passedOn = new Recent();
     private volatile boolean isClosed;
 
     /** @param onNews follows the listener's calls */
@@ -87,10 +91,26 @@ final class DropWatch implements AutoCloseable {
 
     private void onHeard(Address host, RecordId id, @Nullable Entry letter) {
         Position position = DropKey.positionOf(id);
+        if (passedOn.has(id, 0) || listener.hasMet(position)) return;
+
         Heard first = heardOnce.putIfAbsent(
                 position, new Heard(host, Platform.current().nanoTime()));
         if (first == null || first.host.equals(host)) return;
+        if (mayPassAnEarlierOne(position, first.host, host)) listener.onMayHaveMissed();
         heardOnce.remove(position);
+        passedOn.add(id, 0);
         listener.onPushed(position, letter);
+    }
+
+    /** Of two hosts that push a letter, one has first pushed each that was confirmed before it was sent. */
+    private boolean mayPassAnEarlierOne(Position letter, Address first, Address second) {
+        boolean isAhead = true;
+        for (Map.Entry<Position, Heard> other : heardOnce.entrySet()) {
+            isAhead &= !other.getKey().equals(letter);
+            Address host = other.getValue().host;
+            if (other.getKey().began() < letter.began() && (host.equals(second) || (isAhead && host.equals(first))))
+                return true;
+        }
+        return false;
     }
 }

@@ -256,7 +256,7 @@ final class HostedFacts {
             Quorum heard = log.read(
                             host -> hasStarted || log.hasRead(host) ? selection : selection.inlined(),
                             ofAll,
-                            found -> take(found, sink))
+                            page -> take(page.found(), sink))
                     .orElseThrow();
             if (!moves.equals(moves()) || vanished != vanishedLabels.get()) continue;
             if (!endedMoves.containsAll(moves)) {

@@ -4,6 +4,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import org.hollowmere.mail.hosts.MailFormat.RecordType;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Cursor;
 import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.Page;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Slice;
 import org.hollowmere.store.platform.Futures;
@@ -56,6 +58,9 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     private static final Duration AUDIT_WHILE_UNSETTLED = Duration.ofSeconds(5);
     private static final Duration AUDIT_WHILE_UNHEARD = Duration.ofSeconds(30);
     private static final Duration AUDIT_PERIOD = Duration.ofMinutes(5);
+
+    /** A sender takes longer than this from one stream's last receipt to the next stream's first. */
+    private static final Duration EVEN_WITHIN = Duration.ofSeconds(2);
 
     /** Calls to the hosts, which begin only when the reader wants more. */
     private abstract class Step {
@@ -149,12 +154,13 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
             boolean isCall = this == poll && watch == null;
             if (this == poll
                     && letters.hosts.addresses().stream().filter(log::hasRead).count() < 2) hasMetFacts.set(true);
+            long askedAt = Platform.current().nanoTime();
             Optional<Quorum> heard = log.read(
                     host -> !log.hasRead(host)
                             ? ofLetters
                             : isCall && letters.hosts.isDonor(host) ? ofAll.inlined() : ofAll,
                     this == audit || isCall,
-                    page -> take(page) == 0);
+                    page -> !putsOff(this, page, askedAt) && take(page.found()) == 0);
             if (this == audit)
                 hasHeardAll =
                         heard.filter(it -> it.assurance() == Assurance.ALL).isPresent();
@@ -163,12 +169,15 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
         }
     }
 
-    /** A parcel that this run has stored, or a letter that two hosts have pushed. */
+    /** A parcel that this run has stored, or a letter that two hosts have pushed. With neither, they have only named it. */
     private record Fresh(
             Position position,
             int bytes,
             @Nullable Parcel parcel,
             @Nullable Entry pushed) {}
+
+    /** A page of the logs that {@link #putsOff} has left. It takes the same one when it comes again, since only the logs may have its letters. */
+    private record PutOff(Position first, boolean isWhole) {}
 
     private final HostedLetters letters;
     private final HostedFacts facts;
@@ -189,6 +198,12 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     private final Step audit = new LogRead();
     private final Deque<StoredLetter> ready = new ArrayDeque<>();
     private final Signal changed = new Signal();
+
+    /** Of the drop's letters that the logs have named, and that it had not met. */
+    private @Nullable Position firstListed;
+
+    private @Nullable PutOff lastPutOff;
+
     private @Nullable StorageFailure failure;
     private volatile @Nullable DropWatch watch;
     private final long beganAt = Platform.current().nanoTime();
@@ -228,7 +243,7 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
                 parcels.startIfDue();
                 inDrop.startIfDue();
                 if (!parcels.isPending() && !inDrop.isPending()) {
-                    if (!parcels.fresh.isEmpty() || !inDrop.fresh.isEmpty()) continue;
+                    if (!parcels.fresh.isEmpty() || !(inDrop.fresh.isEmpty() || poll.isPending())) continue;
                     poll.startIfDue();
                     if (!poll.isPending()) audit.startIfDue();
                     if (!poll.isPending()) return List.of();
@@ -306,9 +321,8 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
 
     @Override
     public synchronized void onPushed(Position position, @Nullable Entry letter) {
-        if (met.has(letters.id(position, true), 0)) return;
-        if (letter == null) inDrop.goBackTo(position);
-        else inDrop.add(new Fresh(position, letter.bytes().length, null, letter));
+        if (hasMet(position)) return;
+        inDrop.add(new Fresh(position, letter == null ? Position.SIZE : letter.bytes().length, null, letter));
         changed.raise();
     }
 
@@ -320,7 +334,14 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
 
     @Override
     public synchronized void onPushedByOne(Position position) {
-        audit.isDue |= !met.has(letters.id(position, true), 0);
+        if (hasMet(position)) return;
+        audit.isDue = true;
+        onMayHaveMissed();
+    }
+
+    @Override
+    public synchronized boolean hasMet(Position position) {
+        return met.has(letters.id(position, true), 0);
     }
 
     @Override
@@ -362,11 +383,15 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
     private void takeFresh() throws StorageFailure {
         var pushed = new ArrayList<Found>();
         synchronized (this) {
-            for (Scan scan : List.of(parcels, inDrop)) {
-                if (scan.isPending() || !ready.isEmpty()) continue;
-                for (Fresh it : scan.takeFresh()) {
-                    if (it.parcel != null) ready.add(it.parcel.toLetter(true));
-                    if (it.pushed != null) pushed.add(new Found(it.pushed, 2));
+            if (!parcels.isPending() && ready.isEmpty())
+                for (Fresh it : parcels.takeFresh())
+                    ready.add(Objects.requireNonNull(it.parcel).toLetter(true));
+            // A pushed letter may begin a stream, and then nothing else keeps it behind its sender's earlier ones.
+            if (!inDrop.isPending() && !poll.isPending() && ready.isEmpty()) {
+                for (Fresh it : inDrop.takeFresh()) {
+                    if (hasMet(it.position)) continue;
+                    if (it.pushed == null || inDrop.isPending()) inDrop.goBackTo(it.position);
+                    else pushed.add(new Found(it.pushed, 2));
                 }
             }
         }
@@ -387,9 +412,47 @@ final class HostedFeed implements LetterFeed, DropWatch.Listener {
 
     private boolean isWanted(Listed line) {
         Position at = DropKey.positionOf(line.id());
-        if (letters.id(at).equals(line.id())) return isWanted(line.id(), line.version());
-        if (facts.isNews(line)) hasMetFacts.set(true);
-        return false;
+        if (!letters.id(at).equals(line.id())) {
+            if (facts.isNews(line)) hasMetFacts.set(true);
+            return false;
+        }
+        boolean isWanted = isWanted(line.id(), line.version());
+        if (isWanted && at.isInDrop()) onListed(at);
+        return isWanted;
+    }
+
+    private synchronized void onListed(Position letter) {
+        if (firstListed == null || letter.compareTo(firstListed) < 0 || hasMet(firstListed)) firstListed = letter;
+    }
+
+    /**
+     * Has a page read again if it may have a letter of the drop without an earlier one. So it may if it stops short of two logs' ends, and
+     * the drop is then scanned first, which keeps their order. And so it may if one host's listing is much later than the other's.
+     */
+    private synchronized boolean putsOff(Step read, Page page, long askedAt) {
+        List<Found> ofDrop = page.found().stream()
+                .filter(it -> HostedLetters.positionOf(it.entry()).isInDrop()
+                        && !met.has(it.entry().id(), 0))
+                .toList();
+        boolean isWhole = page.complete().assurance().isAtLeast(Assurance.CONFIRMED);
+        boolean isUneven =
+                Futures.hasPassed(EVEN_WITHIN, askedAt) && ofDrop.stream().anyMatch(it -> it.holders() < 2);
+        if (ofDrop.isEmpty() || (isWhole && !isUneven)) return false;
+
+        Position first = Collections.min(
+                ofDrop.stream().map(it -> HostedLetters.positionOf(it.entry())).toList());
+        var putOff = new PutOff(first, isWhole);
+        if (putOff.equals(lastPutOff) && (isWhole || !inDrop.isPending())) return false;
+
+        lastPutOff = putOff;
+        log.goBackTo(log.place());
+        read.isDue = true;
+        if (isWhole) return true;
+
+        inDrop.goBackTo(first);
+        if (firstListed != null && !hasMet(firstListed)) inDrop.goBackTo(firstListed);
+        firstListed = null;
+        return true;
     }
 
     /** Returns how many letters it has made ready. */

@@ -2,7 +2,6 @@ package org.hollowmere.mail.hosts;
 
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,7 +11,6 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.mail.facts.StorageFailure;
 import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Cursor;
-import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Page;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.platform.Futures;
@@ -31,7 +29,7 @@ final class LogReader {
     @FunctionalInterface
     interface Sink {
         /** False to end the read here. */
-        boolean take(List<Found> found) throws StorageFailure;
+        boolean take(Page page) throws StorageFailure;
     }
 
     private final HostCalls hosts;
@@ -87,7 +85,7 @@ final class LogReader {
                     new Cursor(Map.copyOf(from)),
                     wanted,
                     waitsForAll);
-            boolean goesOn = sink.take(page.found());
+            boolean goesOn = sink.take(page);
             asked.replaceAll((_, it) -> Selection.of(it.kinds(), it.boxes()));
             page.next().places().forEach((host, place) -> from.merge(host, place, LogReader::further));
             if (!page.found().isEmpty()) foundAt = Platform.current().nanoTime();
