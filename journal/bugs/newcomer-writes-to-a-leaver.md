@@ -1,17 +1,15 @@
-# A new member of a group writes to someone who has left
+# A new member of a group wrote to someone who had left
 
-    Status: open
-    Test: GroupsTest.aNewcomerDoesNotWriteToSomeoneWhoHasLeftWhileTheFounderIsAway (expected to fail)
+    Status: fixed
+    Test: CrossedChangesTest, MailboxBindingTest.aFetchIsAnsweredOnlyWhenAllThatIsStoredHasBeenShown
+    Found by: a model reading the known issues of b664abbb
 
-**Found by** a model reading the known issues of b664abbb. The test shows it.
+**How it showed.** Cem left before he had fetched the list that added Dan, and told those whom he knew of. Or Ada added Dan before she had fetched Cem's leaving. Dan then wrote to Cem until Ada's chat next ran.
 
-**How it shows.** Cem leaves before he has fetched the list that adds Dan. He tells those whom he knows of. Dan writes to him until the founder's chat next runs, and passes the word on.
+**The cause.** Each acted on what they had read, though the other's change was waiting at their own hosts. A script could end without reading it, and a leaver who did read it told nobody.
 
-| option | why it is not built |
-| --- | --- |
-| Any member passes it on | A post proves its sender only to its recipient. So a member could cut another off from newcomers, unseen |
-| The same, with the leaver's signature | The chat has no key that signs: its router has, and the socket offers no signing. It would also shorten the time only to that of the next member's run |
-| The same, with a secret that the founder gives each member, and whose hash is on the list. The leaver reveals it | It needs no signature. But each member would get a different post of one list, and the file and the posts a new version, with rules for members of earlier lists |
-| The leaver answers each newcomer | That shows when they are online, to people whom they have left. The first text has reached them by then |
+**The cure.** [Each stores their change, and then reads all their mail](../decisions/crossed-changes-of-members.md). Whoever finds the other's tells the newcomer.
 
-No design closes the time between the leaving and the first word of it that can reach Dan. The third option is the one left to try.
+**What it costs.** A script that leaves a group, or adds to one, ends a round trip later, and only after its backlog. `/forget` of that group waits for that too. The chat's file has version 7, and the socket has `fetch`.
+
+**What is left.** [A change may expire unread](change-of-members-expires-unread.md). And no design closes the time between the leaving and the first word of it that the newcomer can fetch.

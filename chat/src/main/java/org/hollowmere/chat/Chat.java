@@ -48,7 +48,7 @@ public final class Chat {
     }
 
     /** What lasts as long as one connection to the router. */
-    private record Session(Client router, Sender sender, Inbox inbox) {}
+    private record Session(Client router, Sender sender, Inbox inbox, CatchUp catchUp) {}
 
     private final ChatFile file;
     private final Screen screen;
@@ -147,7 +147,7 @@ public final class Chat {
         submit(0, () -> {
             inputEnded = true;
             if (screen.isInteractive()) handler.quit();
-            else endIfDone();
+            else proceed();
         });
     }
 
@@ -195,8 +195,9 @@ public final class Chat {
         }
     }
 
-    /** It ends behind the turns that are already queued, which show the last outcomes. */
-    private void endIfDone() throws IOException, Problem {
+    /** After anything that may have ended a wait. It ends behind the turns that are already queued, which show the last outcomes. */
+    private void proceed() throws IOException, Problem {
+        boolean isCatchingUp = session != null && screen.showsMail() && session.catchUp.proceed();
         if (!inputEnded) return;
         if (offline != null) throw new Problem(offline.what(), (offline.hint() + " " + describeWaiting()).strip());
         if (session == null || (screen.showsMail() && !session.sender.hasTriedAll())) return;
@@ -206,10 +207,11 @@ public final class Chat {
             loop.post(() -> {
                 throw new Problem("Not everything has been stored.", describeWaiting());
             });
-        else if (shown >= errand.count && acksAwaited == 0) loop.post(this::stop);
+        else if (shown >= errand.count && acksAwaited == 0 && !isCatchingUp) loop.post(this::stop);
     }
 
-    private void stop() throws Problem {
+    private void stop() throws IOException, Problem {
+        if (!file.unchecked.due().isEmpty()) screen.note(CatchUp.UNFINISHED);
         if (session != null && session.inbox.hasUnfinishedFiles())
             screen.note("A file has not come whole. To finish it, run the chat again on this machine.");
         if (hadMistake && screen.speaksJson())
@@ -236,10 +238,11 @@ public final class Chat {
             if (offline != null) screen.show("Online.");
             offline = null;
             var opened = new Sender(file, router::send, loop::after, this);
-            session = new Session(router, opened, new Inbox(file, router.quota()));
+            var catchUp = new CatchUp(file, router, loop, Chat.this::proceed);
+            session = new Session(router, opened, new Inbox(file, router.quota()), catchUp);
             if (known.isEmpty()) begin();
             opened.sendWaiting();
-            endIfDone();
+            proceed();
         }
 
         @Override
@@ -254,10 +257,12 @@ public final class Chat {
             file.database.transaction(() -> {
                 for (Connection.Arrival arrival : batch) {
                     switch (arrival.event()) {
-                        case Event.Message message ->
+                        case Event.Message message -> {
+                            current.catchUp.onMessage();
                             current.inbox
                                     .receive(message, arrival.replyTo(), arrival.followsGap())
                                     .ifPresent(begun::add);
+                        }
                         case Event.Delivered receipt ->
                             current.sender.onDelivered(receipt.stream(), Objects.requireNonNull(arrival.until()));
                         case Event.Failed failed -> current.sender.onEnded(failed.stream(), failed.reason());
@@ -274,7 +279,7 @@ public final class Chat {
             if (hadRoom && current.inbox.hasDeferredStrangers()) screen.note(StrangerQuota.FULL);
             if (hadDiskRoom && current.inbox.lacksRoom()) screen.note(DiskRoom.FULL);
             if (session == current) current.sender.sendWaiting();
-            loop.post(Chat.this::endIfDone);
+            loop.post(Chat.this::proceed);
         }
 
         /** A recipient's word that they have a message may come in the place of their hosts' receipt. */
@@ -301,7 +306,7 @@ public final class Chat {
                         .ack(stream, seq)
                         .whenComplete((_, _) -> loop.post(() -> {
                             acksAwaited--;
-                            endIfDone();
+                            proceed();
                         }));
             });
         }
@@ -337,7 +342,7 @@ public final class Chat {
             boolean isNews = offline == null;
             offline = why;
             session = null;
-            endIfDone();
+            proceed();
             if (isNews) screen.show("Offline; what you write will wait. " + why.what() + " " + why.hint());
         }
 
@@ -351,7 +356,7 @@ public final class Chat {
         @Override
         public void onFailed(Contact person, String why) throws IOException, Problem {
             screen.show("No receipt from the hosts of " + person.name() + " (" + why + "). It will be sent again.");
-            endIfDone();
+            proceed();
         }
 
         @Override
@@ -364,7 +369,7 @@ public final class Chat {
         public void quit() throws IOException, Problem {
             inputEnded = true;
             if (!screen.isInteractive()) {
-                endIfDone();
+                proceed();
                 return;
             }
             if (!file.outbox.waitingMessages().isEmpty()) screen.show(describeWaiting());

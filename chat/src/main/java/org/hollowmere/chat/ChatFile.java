@@ -19,7 +19,7 @@ import org.hollowmere.text.Text;
 
 /** One person's address book, history and outbox, in an SQLite file that one program has open at a time. {@link Columns} encrypts it. */
 final class ChatFile implements Closeable {
-    private static final int VERSION = 6;
+    private static final int VERSION = 7;
 
     /** The first that could be encrypted. */
     private static final int VERSION_WITH_KEY = 4;
@@ -97,6 +97,8 @@ final class ChatFile implements Closeable {
             "CREATE TABLE has_forgotten (yes INTEGER PRIMARY KEY)",
             "INSERT INTO has_forgotten SELECT 1 FROM owner LIMIT 1");
 
+    private static final List<String> TO_VERSION_7 = List.of("CREATE TABLE unchecked_change (id INTEGER PRIMARY KEY)");
+
     final Database database;
     final Columns columns;
     final AddressBook book;
@@ -105,6 +107,7 @@ final class ChatFile implements Closeable {
     final Receipts receipts;
     final Tombstones tombstones;
     final Groups groups;
+    final UncheckedChanges unchecked;
     final Losses losses;
     final Mentions mentions;
     final DiskRoom room;
@@ -120,6 +123,7 @@ final class ChatFile implements Closeable {
         losses = new Losses(database, clock);
         mentions = new Mentions(database, columns, book, room);
         groups = new Groups(database, columns, book, tombstones);
+        unchecked = new UncheckedChanges(database);
         history = new History(database, columns, clock, tombstones);
         receipts = new Receipts(database, columns);
         outbox = new Outbox(database, columns, clock, tombstones);
@@ -133,7 +137,7 @@ final class ChatFile implements Closeable {
                 .orElseThrow(() -> new IOException("another chat has it open"));
         Closeable opened = lock;
         try {
-            int version = Database.versionAmong(file, VERSION, 1, 2, 3, 4, 5);
+            int version = Database.versionAmong(file, VERSION, 1, 2, 3, 4, 5, 6);
             Columns columns = unlock(file, version, passphrases);
             var chat = new ChatFile(folder, Database.open(file, VERSION, changesSince(0)), columns, lock, clock);
             opened = chat;
@@ -208,7 +212,7 @@ final class ChatFile implements Closeable {
     }
 
     private static List<String> changesSince(int version) {
-        return Stream.of(VERSION_1, TO_VERSION_2, TO_VERSION_3, TO_VERSION_4, TO_VERSION_5, TO_VERSION_6)
+        return Stream.of(VERSION_1, TO_VERSION_2, TO_VERSION_3, TO_VERSION_4, TO_VERSION_5, TO_VERSION_6, TO_VERSION_7)
                 .skip(version)
                 .flatMap(List::stream)
                 .toList();

@@ -250,6 +250,12 @@ final class Commands {
                     "Not every member of " + contact.name() + " has been told of your change, so nothing was erased.",
                     "Wait until [%1$d] is stored, or give that up with /delete %1$d."
                             .formatted(untold.getFirst().id()));
+        if (file.unchecked.of(contact).isPresent())
+            throw new Problem(
+                    "Your mail may yet name a member of " + contact.name()
+                            + " who must be told, so nothing was erased.",
+                    "Try again once it has been read, or give that up with /delete %d."
+                            .formatted(file.unchecked.of(contact).get()));
         new Eraser(file).eraseAll(contact);
         file.database.transaction(() -> {
             file.receipts.forget(contact);

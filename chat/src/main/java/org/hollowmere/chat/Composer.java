@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,9 @@ import org.hollowmere.text.Text;
 
 /** Puts a new message in the history, and in the outbox once for each recipient, all in one commit. */
 record Composer(ChatFile file) {
+    /** Of one leaving. A founder could leave any number of lists, with any cards. */
+    private static final int MAX_TOLD = 3 * MemberList.MAX_MEMBERS;
+
     static void checkLength(long fileBytes) throws Problem {
         if (fileBytes > Post.MAX_FILE_BYTES)
             throw new Problem("A file may have " + (Post.MAX_FILE_BYTES >> 20) + " MiB at most.", "Send it in pieces.");
@@ -72,7 +76,11 @@ record Composer(ChatFile file) {
             queue(group, leftOut, Post.Kind.MEMBERS, name, List.of(new MemberList(lineage, List.of()).toBytes()));
             var list = new MemberList(lineage, invited);
             file.groups.set(group, list);
-            queue(group, file.book.listedIn(group), Post.Kind.MEMBERS, name, List.of(list.toBytes()));
+            Optional<History.Message> sent =
+                    queue(group, file.book.listedIn(group), Post.Kind.MEMBERS, name, List.of(list.toBytes()));
+            long newcomers =
+                    members.stream().filter(it -> old.find(it.key()).isEmpty()).count();
+            if (newcomers > 0 && newcomers < members.size()) file.unchecked.add(sent.orElseThrow());
         });
     }
 
@@ -94,9 +102,30 @@ record Composer(ChatFile file) {
             file.book.withKey(group.founder()).filter(it -> it.card() != null).ifPresent(told::add);
         var leave = new Leave(invitation, file.groups.current(group).id());
         file.database.transaction(() -> {
-            queue(group, told, Post.Kind.LEAVE, "", List.of(leave.toBytes()));
+            Optional<History.Message> sent = queue(group, told, Post.Kind.LEAVE, "", List.of(leave.toBytes()));
+            if (sent.isPresent() && !file.groups.isOurs(group)) file.unchecked.add(sent.get());
             file.groups.leave(group, invitation);
         });
+    }
+
+    /**
+     * Within a transaction. If the list still has us though we have left, those on it who have not been told are told too. Only
+     * until the leaving is checked, since later an answer would show the founder when we are online.
+     */
+    void tellNewcomers(Contact group, MemberList list) throws IOException {
+        String self = file.book.ownCard().orElseThrow().address();
+        Optional<Long> leaving = file.unchecked.of(group);
+        Optional<Member> own = list.find(self);
+        if (leaving.isEmpty() || own.isEmpty() || !file.groups.hasLeft(group.key(), own.get())) return;
+
+        Set<String> told = new HashSet<>(List.of(self));
+        for (long person : file.outbox.recipientsSince(leaving.get(), group))
+            told.add(file.book.get(person).key());
+        var newcomers = new ArrayList<Contact>();
+        for (Member member : list.members()) {
+            if (told.size() < MAX_TOLD && told.add(member.card().address())) newcomers.add(file.groups.meet(member));
+        }
+        queue(group, newcomers, Post.Kind.LEAVE, "", List.of(new Leave(own.get().invitation(), list.id()).toBytes()));
     }
 
     private static List<Long> successorOf(MemberList list) {
@@ -121,9 +150,11 @@ record Composer(ChatFile file) {
         return people;
     }
 
-    private void queue(Contact to, Collection<Contact> recipients, Post.Kind kind, String text, List<byte[]> parts)
+    /** Empty if it has no recipients. */
+    private Optional<History.Message> queue(
+            Contact to, Collection<Contact> recipients, Post.Kind kind, String text, List<byte[]> parts)
             throws IOException {
-        if (recipients.isEmpty()) return;
+        if (recipients.isEmpty()) return Optional.empty();
         String id = Post.newId();
         String group = to.isGroup() ? to.key() : "";
         for (int part = 0; part < parts.size(); part++)
@@ -137,5 +168,6 @@ record Composer(ChatFile file) {
             // Leaving is the way to be rid of a stranger's group, so it must not lift their quota.
             if (kind != Post.Kind.LEAVE) file.book.markSolicited(person);
         }
+        return Optional.of(message);
     }
 }

@@ -54,10 +54,13 @@ record Groups(Database database, Columns columns, AddressBook book, Tombstones t
     MemberList withoutLeavers(String groupKey, MemberList list) throws IOException {
         var staying = new ArrayList<Member>();
         for (Member member : list.members()) {
-            if (!tombstones.has(Tombstones.ofInvitation(groupKey, member.card().address(), member.invitation())))
-                staying.add(member);
+            if (!hasLeft(groupKey, member)) staying.add(member);
         }
         return new MemberList(list.lineage(), staying);
+    }
+
+    boolean hasLeft(String groupKey, Member member) throws IOException {
+        return tombstones.has(Tombstones.ofInvitation(groupKey, member.card().address(), member.invitation()));
     }
 
     void set(Contact group, MemberList list) throws IOException {
@@ -70,15 +73,19 @@ record Groups(Database database, Columns columns, AddressBook book, Tombstones t
         clear(group);
         for (Member member : list.members()) {
             if (member.card().address().equals(self)) continue;
-            Contact person = book.meet(member.card().address());
-            // A card that names other hosts would divert that person's mail, so a third party replaces none.
-            if (person.card() == null) book.setCard(person, member.card());
             database.update(
                     "INSERT OR IGNORE INTO member VALUES (?, ?, ?)",
                     group.id(),
-                    person.id(),
+                    meet(member).id(),
                     columns.id(member.invitation()));
         }
+    }
+
+    Contact meet(Member member) throws IOException {
+        Contact person = book.meet(member.card().address());
+        // A card that names other hosts would divert that person's mail, so a third party replaces none.
+        if (person.card() == null) book.setCard(person, member.card());
+        return person;
     }
 
     /** True if it has removed them. Otherwise the list with that invitation may be yet to come. */

@@ -67,6 +67,15 @@ record Outbox(Database database, Columns columns, InstantSource clock, Tombstone
                 row -> row.getLong(1));
     }
 
+    /** Of that message, and of our later ones to the group. */
+    List<Long> recipientsSince(long message, Contact group) throws IOException {
+        return database.query(
+                "SELECT DISTINCT person FROM delivery WHERE message IN (SELECT id FROM message WHERE contact = ? AND id >= ?)",
+                row -> row.getLong(1),
+                group.id(),
+                message);
+    }
+
     long lastMessage() throws IOException {
         return database.number("SELECT max(message) FROM delivery");
     }

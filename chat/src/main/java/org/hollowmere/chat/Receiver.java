@@ -51,6 +51,8 @@ record Receiver(ChatFile file) {
         if (replyTo != null && !sender.blocked() && !file.history.hasLaterThan(post, sender))
             file.book.setCard(sender, new Card(replyTo, sender.key()));
         for (Post.Seen seen : post.seen()) file.outbox.markReceived(seen, sender);
+        Optional<MemberList> list = newList(post, from);
+        if (group.isPresent() && list.isPresent()) new Composer(file).tellNewcomers(group.get(), list.get());
 
         switch (post.kind()) {
             case TEXT, FILE -> {

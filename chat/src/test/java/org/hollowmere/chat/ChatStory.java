@@ -211,6 +211,7 @@ final class ChatStory implements Closeable {
         } else {
             for (int i = random.nextInt(4); i > 0 && !chat.unfetched().isEmpty(); i--)
                 fetch(user, random.nextInt(4) > 0);
+            chat.checkChangesIfAllIsRead();
         }
     }
 

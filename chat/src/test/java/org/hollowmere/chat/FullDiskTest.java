@@ -175,7 +175,7 @@ class FullDiskTest {
             assertThatIOException()
                     .isThrownBy(() -> ScopedValue.where(Platform.SIMULATED, platformWithSmallDisk())
                             .call(() -> ChatFile.open(file, InstantSource.system(), lock)));
-            assertThat(Database.peek(file, 6, "SELECT count(*) FROM disguising", row -> row.getInt(1)))
+            assertThat(Database.peek(file, 7, "SELECT count(*) FROM disguising", row -> row.getInt(1)))
                     .hasValueSatisfying(passes -> assertThat(passes).isPositive());
         }
 

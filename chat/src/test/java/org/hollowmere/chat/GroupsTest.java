@@ -157,8 +157,8 @@ class GroupsTest extends ThreePeople {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/newcomer-writes-to-a-leaver.md", withExceptions = AssertionError.class)
-    void aNewcomerDoesNotWriteToSomeoneWhoHasLeftWhileTheFounderIsAway() throws Exception {
+    @ExpectedToFail(value = "journal/bugs/change-of-members-expires-unread.md", withExceptions = AssertionError.class)
+    void aNewcomerDoesNotWriteToALeaverAtWhoseHostsTheListHasExpired() throws Exception {
         Person dan = person("dan");
         ada.adds(dan);
         dan.adds(ada);
@@ -171,6 +171,21 @@ class GroupsTest extends ThreePeople {
         dan.awaits(1);
 
         dan.types("/to #desk", "Hello");
+
+        assertThat(drops.waitingAt(cem.card())).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/change-of-members-expires-unread.md", withExceptions = AssertionError.class)
+    void norDoesAFounderAtWhoseHostsTheLeavingHasExpired() throws Exception {
+        ada.types("/group #desk ben cem");
+        cem.awaits(1);
+        cem.types("/leave #desk");
+        drops.waitingAt(ada.card()).clear();
+        ben.awaits(2, "/to ada", "Welcome back");
+        ada.awaits(1);
+
+        ada.types("/to #desk", "Hello");
 
         assertThat(drops.waitingAt(cem.card())).isEmpty();
     }

@@ -89,6 +89,11 @@ final class SimulatedChat implements Commands.Actions, Closeable {
         while (!timers.isEmpty()) timers.remove().run();
     }
 
+    /** As {@link CatchUp} does. */
+    void checkChangesIfAllIsRead() throws IOException {
+        if (unfetched().isEmpty()) file.unchecked.onChecked(file.unchecked.due());
+    }
+
     List<Letter> atHosts() {
         return Objects.requireNonNull(drops.get(card.drop()));
     }

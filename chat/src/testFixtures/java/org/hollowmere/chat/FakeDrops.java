@@ -57,6 +57,10 @@ final class FakeDrops implements Closeable {
     /** For the next sends, in the place of {@link #until}. */
     final Queue<Long> untils = new LinkedBlockingQueue<>();
 
+    /** As if the hosts were slow to read: mail comes only when it is asked for, and just after the reply. */
+    volatile boolean showsOnlyOnFetch;
+
+    volatile boolean refusesFetch;
     volatile boolean woken;
 
     /** Requests with this op, and those behind them, wait for a {@code wake} on any connection, as on a sleeping router. */
@@ -64,6 +68,7 @@ final class FakeDrops implements Closeable {
 
     private final Map<String, List<Map<String, Object>>> mail = new HashMap<>();
     private final Map<String, SocketChannel> readers = new HashMap<>();
+    private final Map<SocketChannel, List<Map<String, Object>>> given = new HashMap<>();
     private final Map<String, Long> nextSeq = new HashMap<>();
     private final Map<SocketChannel, List<Fields>> waiting = new HashMap<>();
     private final Set<String> ended = new HashSet<>();
@@ -141,11 +146,15 @@ final class FakeDrops implements Closeable {
             send(request, client, drop);
             return;
         }
+        if (op.equals("fetch")) {
+            fetch(id, client, drop);
+            return;
+        }
         woken |= request.text("op").equals("wake");
         write(client, Json.object("id", id, "ok", true, "address", addressOf(drop), "drop", drop, "quota", quota));
         if (request.text("op").equals("open")) {
             readers.put(drop, client);
-            waitingAt(drop).forEach(message -> write(client, message));
+            if (!showsOnlyOnFetch) waitingAt(drop).forEach(message -> show(client, message));
         } else if (request.text("op").equals("ack") && !losesAcks) {
             Predicate<Fields> covered =
                     it -> it.text("stream").equals(request.text("stream")) && it.number("seq") <= request.number("seq");
@@ -193,7 +202,23 @@ final class FakeDrops implements Closeable {
 
     private void store(String drop, Map<String, Object> message) {
         waitingAt(drop).add(message);
-        if (readers.containsKey(drop)) write(readers.get(drop), message);
+        if (readers.containsKey(drop) && !showsOnlyOnFetch) show(readers.get(drop), message);
+    }
+
+    private void fetch(long id, SocketChannel client, String drop) {
+        if (refusesFetch) {
+            write(client, Json.object("id", id, "ok", false, "error", "mailbox_unavailable", "hint", "Wait."));
+            return;
+        }
+        List<Map<String, Object>> shown = given.getOrDefault(client, List.of());
+        var unshown = waitingAt(drop).stream().filter(it -> !shown.contains(it)).toList();
+        write(client, Json.object("id", id, "ok", true, "shown", shown.size() + unshown.size()));
+        unshown.forEach(message -> show(client, message));
+    }
+
+    private void show(SocketChannel client, Map<String, Object> message) {
+        given.computeIfAbsent(client, _ -> new ArrayList<>()).add(message);
+        write(client, message);
     }
 
     static Card cardOf(String seed) throws Malformed {

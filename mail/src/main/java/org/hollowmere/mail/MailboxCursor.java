@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
 public final class MailboxCursor {
 
-    /** Told that an acknowledgement is durable, or why it is not. */
+    /** Told that an acknowledgement is durable or a fetch has ended, or why not. */
     @FunctionalInterface
     public interface Receipt {
         void onSettled(@Nullable Exception failure);
@@ -37,7 +37,7 @@ public final class MailboxCursor {
 
     private final int rememberedStreams = Platform.current().bound("streams of a cursor", 4096, 2);
 
-    private record Fetched(List<Shown> messages, boolean needsSweep) {}
+    private record Fetched(List<Shown> messages, boolean needsSweep, boolean isAwaited) {}
 
     private final Reader reader;
     private final MailLoop loop;
@@ -62,6 +62,9 @@ public final class MailboxCursor {
      * would come to mean whatever it was shown under that label meanwhile.
      */
     private final Map<String, Integer> unsettled = new HashMap<>();
+
+    /** Of {@link #fetchAll}. */
+    private @Nullable Receipt awaitsEnd;
 
     private long askAgainMillis = ASK_AGAIN_MILLIS;
     private boolean mayHaveMore = true;
@@ -93,12 +96,23 @@ public final class MailboxCursor {
         isFetching = true;
         mayHaveMore = false;
         long time = loop.clock().now();
-        jobs.run(store -> new Fetched(pass.read(time), store.needsSweep()), this::onFetched, failure -> {
+        boolean isAwaited = awaitsEnd != null; // A read that began earlier may miss what was confirmed meanwhile.
+        jobs.run(store -> new Fetched(pass.read(time), store.needsSweep(), isAwaited), this::onFetched, failure -> {
             isFetching = false;
             mayHaveMore = true;
             isHeldUp = failure.isRefusal();
-            if (!ended) retry.after(StorageJobs.RETRY_MILLIS);
+            if (ended) return;
+            retry.after(StorageJobs.RETRY_MILLIS);
+            endFetch(failure);
         });
+    }
+
+    /** Tells when the reader has been given all that is confirmed by now, and can be shown. False if it has asked already. */
+    public boolean fetchAll(Receipt receipt) {
+        if (awaitsEnd != null) return false;
+        awaitsEnd = receipt;
+        poll();
+        return true;
     }
 
     /** Deletes a stream's messages up to {@code seq}. False, and nothing happens, if too many acks are waiting. */
@@ -188,8 +202,9 @@ public final class MailboxCursor {
         // call.
         if (!isFollowing && !loop.sleep().isEnabled()) pass.reading().follow(() -> loop.execute(this::onNews));
         isFollowing = true;
-        mayHaveMore |= !result.messages.isEmpty();
         fetched.addAll(result.messages);
+        if (result.isAwaited && fetched.isEmpty()) endFetch(null);
+        mayHaveMore |= !result.messages.isEmpty() || awaitsEnd != null;
         if (!pass.reading().isWaiting()) {
             askAgainMillis = ASK_AGAIN_MILLIS;
         } else if (!askAgain.isSet() && !loop.sleep().isEnabled()) {
@@ -197,6 +212,12 @@ public final class MailboxCursor {
             askAgainMillis = Math.min(2 * askAgainMillis, LONGEST_ASK_AGAIN_MILLIS);
         }
         proceed();
+    }
+
+    private void endFetch(@Nullable StorageFailure failure) {
+        Receipt receipt = awaitsEnd;
+        awaitsEnd = null;
+        if (receipt != null) receipt.onSettled(failure);
     }
 
     private void show() {

@@ -87,6 +87,7 @@ final class ApiSession {
                 case "send" -> send(request);
                 case "ack" -> ack(request);
                 case "credit" -> credit(request);
+                case "fetch" -> mailboxReader().fetch(reply);
                 case "close" -> labelledStreams.close(request.label(), binding(), reply);
                 case "open" -> open(request);
                 case "serve" -> serve(request);
@@ -106,7 +107,7 @@ final class ApiSession {
                 case "relay_records" -> relayRecords(reply);
                 default ->
                     throw Rejection.badRequest(
-                            "\"op\" must be open, send, ack, credit, close, serve, invite, revoke, readers, delete_mailbox, lookup, ping, wake, status, network_file or relay_records.");
+                            "\"op\" must be open, send, ack, credit, fetch, close, serve, invite, revoke, readers, delete_mailbox, lookup, ping, wake, status, network_file or relay_records.");
             }
         } catch (Rejection rejection) {
             reply.reject(rejection);
@@ -173,9 +174,13 @@ final class ApiSession {
     }
 
     private void credit(ApiRequest request) throws Rejection {
-        if (!(binding() instanceof MailboxBinding reader)) throw Rejection.badRequest("Only a mailbox takes credit.");
-        reader.grant(request.count("bytes"));
+        mailboxReader().grant(request.count("bytes"));
         request.reply().ok();
+    }
+
+    private MailboxBinding mailboxReader() throws Rejection {
+        if (binding() instanceof MailboxBinding reader) return reader;
+        throw Rejection.badRequest("Only a mailbox takes credit, or fetches.");
     }
 
     private void takeNetworkFile(ApiRequest request) throws Rejection {

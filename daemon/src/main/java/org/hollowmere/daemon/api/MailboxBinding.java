@@ -72,6 +72,9 @@ final class MailboxBinding implements DestinationBinding, Reader {
     /** How many more bytes the reader will take. The last read may overdraw it. */
     private long credit;
 
+    /** The messages that are written or queued. */
+    private long shown;
+
     private boolean isReachable;
     private boolean isReadable;
 
@@ -177,6 +180,14 @@ final class MailboxBinding implements DestinationBinding, Reader {
                     Reason.NO_CAPACITY, "Too many acknowledgements are waiting to be stored. Send it again.");
     }
 
+    void fetch(ApiReply reply) throws Rejection {
+        boolean taken = cursor.fetchAll(failure -> {
+            if (failure == null) reply.ok("shown", shown);
+            else reply.reject(Rejection.of(failure));
+        });
+        if (!taken) throw Rejection.badRequest("The last fetch has no reply yet.");
+    }
+
     /** The mailbox's storage has answered. */
     void onReadable() {
         isReadable = true;
@@ -223,13 +234,18 @@ final class MailboxBinding implements DestinationBinding, Reader {
         if (posting.sentAt() > 0 && clock.isSynchronised())
             line.put("age", Math.max(0, clock.now() - posting.sentAt()));
         boolean taken = outputQueue.addStoredMessage(line, stored.data(), () -> {
+            shown--;
             putBack.run();
             retry.after(RETRY_MILLIS);
             grant(cost);
         });
-        if (taken) credit -= cost;
-        else retry.after(RETRY_MILLIS);
-        return taken;
+        if (!taken) {
+            retry.after(RETRY_MILLIS);
+            return false;
+        }
+        credit -= cost;
+        shown++;
+        return true;
     }
 
     @Override

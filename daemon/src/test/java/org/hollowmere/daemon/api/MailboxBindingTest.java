@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.hollowmere.client.Client;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
@@ -46,6 +47,7 @@ class MailboxBindingTest {
     private final Budget ofAllConnections = new Budget(MIB);
     private final OutputQueue outputQueue = new OutputQueue(ofAllConnections, () -> {});
     private final ByteArrayOutputStream written = new ByteArrayOutputStream();
+    private final AtomicInteger receipts = new AtomicInteger();
     private Daemon daemon;
     private RouterLoop loop;
     private Mailboxes mailboxes;
@@ -100,6 +102,29 @@ class MailboxBindingTest {
         });
         assertThat(lines().stream().skip(1).map(line -> line.replaceAll(".*\"seq\":(\\d+).*", "$1")))
                 .containsExactly("0", "1", "2", "3", "4");
+    }
+
+    @Test
+    void aFetchIsAnsweredOnlyWhenAllThatIsStoredHasBeenShown() throws Exception {
+        MailboxBinding reader = loop.submit(() -> bindReaderWith(1)).get();
+        Stream stream = streamFromAPeer();
+        for (int seq = 0; seq < 30; seq++) {
+            int next = seq;
+            loop.execute(() -> mailbox.onMessage(stream, next, new Message(new byte[100_000]), loop.now() + 600_000));
+            Run.await("the receipt", () -> receipts.get() > next);
+        }
+
+        loop.execute(() -> {
+            assertThatCode(() -> reader.fetch(new ApiReply("fetch", outputQueue, () -> null)))
+                    .doesNotThrowAnyException();
+            reader.grant(Long.MAX_VALUE);
+        });
+
+        Run.await("the reply", () -> {
+            loop.execute(reader::onFlushed);
+            return lines().stream().anyMatch(line -> line.contains("\"fetch\""));
+        });
+        assertThat(lines()).hasSize(32).last().asString().contains("\"ok\":true", "\"shown\":30");
     }
 
     @Test
@@ -159,12 +184,16 @@ class MailboxBindingTest {
                 .join();
     }
 
-    private static Stream streamFromAPeer() {
+    private Stream streamFromAPeer() {
         return (Stream) Proxy.newProxyInstance(
                 Stream.class.getClassLoader(),
                 new Class<?>[] {Stream.class},
                 (self, method, arguments) -> switch (method.getName()) {
                     case "peer" -> new Address(new byte[Address.SIZE]);
+                    case "ack" -> {
+                        receipts.incrementAndGet();
+                        yield null;
+                    }
                     case "hashCode" -> 1;
                     case "equals" -> self == arguments[0];
                     default -> null;
