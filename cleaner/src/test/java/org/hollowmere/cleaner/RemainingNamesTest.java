@@ -143,6 +143,69 @@ class RemainingNamesTest {
                 .isNotEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "ACME\\Jo Li | Jo Li",
+                "ACME\\jbloggs | jbloggs",
+                "Jo Li & Wei Wu | Wu, Wei",
+                "Jo Li and Wei Wu | Jo Li",
+                "Finance - Jo Li | Jo Li",
+                "Acme (Johanna Bloggs) | Ms Bloggs",
+                "Johanna Bloggs, j.bloggs@acme.com | Johanna Bloggs",
+                "jbloggs@acme.com | login jbloggs",
+                "Li, Jo, HR-12 | Jo Li",
+                "王伟 (Wei Wang) | 由王伟签署",
+                "王伟（财务部） | 王伟",
+                "jbloggs (Human Resources) | jbloggs",
+                "Human Resources: Bloggs | Bloggs",
+                "© 2024 Jo Li. All rights reserved. | Jo Li",
+                "Johanna Bloggs2 | Johanna Bloggs"
+            })
+    void andWhateverElseItsFieldHas(String author, String text) throws IOException {
+        assertThat(find(author, text.getBytes(UTF_8))).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Jo Li (she/her) | Ask her, she said",
+                "Jo Li (they/them) | They sent them",
+                "jl@example.com | See example.com",
+                "Juan de la Cruz | La casa de la madre",
+                "© 2024 Jo Li. All Rights Reserved. | Copyright 2024. All Rights Reserved.",
+                "C:\\Users\\jo\\Documents\\report.docx | Documents for the report"
+            })
+    void butNotForWhatStandsBesideAnybodysName(String author, String text) throws IOException {
+        assertThat(find(author, text.getBytes(UTF_8))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Łukasz Wałęsa, Mr Walesa, UTF-8",
+        "Soren Moller, Søren Møller, UTF-8",
+        "Đặng Đức, Dang Duc, UTF-8",
+        "Jo Strauß, STRAUSS, UTF-8",
+        "Jo Thorsson, Þorsson, UTF-8",
+        "Jo Müller, Ms Mueller, UTF-8",
+        "Jo Mueller, Ms Müller, UTF-8",
+        "Jo Aagaard, Ågård, UTF-8",
+        "Jiri Dvorak, Jiří Dvořák, windows-1250",
+        "Jose Garcia, José García, IBM850",
+        "Zoe Muller, Zoë Müller, x-MacRoman",
+        "Ali Yilmaz, Ali Yılmaz, windows-1254",
+        "Janis Berzins, Jānis Bērziņš, windows-1257"
+    })
+    void accentsHideNoNameOnEitherSide(String author, String text, String encoding) throws IOException {
+        assertThat(find(author, text.getBytes(Charset.forName(encoding)))).isNotEmpty();
+    }
+
+    private static List<String> find(String author, byte[] text) throws IOException {
+        return NameSearch.find(List.of(author), "txt", new ByteArrayInputStream(text));
+    }
+
     @Test
     void membersThatKeepTheirNamesAreSearchedWhateverTheirEndings() throws IOException {
         byte[] logs = Samples.zip("server.log", "login by Jo Bloggs");

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -43,25 +45,24 @@ public final class NameSearch {
     /** The formats' own identifiers, which name companies. */
     private static final Pattern SCHEMA = Pattern.compile("(http://schemas\\.|application/vnd\\.|urn:)\\S*");
 
-    /** What programs and makers of computers fill in when they know no name. */
-    private static final Pattern NOBODY = Pattern.compile(
-            "((unknown|microsoft|office|windows|corporation|default|user|author"
-                    + "|owner|admin|administrator|guest|anonymous|root|localhost|public|shared|home|none|pc|hp|dell|lenovo) ?)+");
-
-    /** What a directory adds to it: a title, a department, an address or an initial. */
-    private static final Pattern BESIDE_A_NAME = Pattern.compile("[(\\[<][^)\\]>]*[)\\]>]| [-–|] .*|(?<=\\p{L} ?)/.*"
-            + "|(?<=\\S )\\p{Lu}\\.?(?= |$)|\\b(?i:dr|prof|mrs?|ms|jr|sr)\\b\\.?");
+    /** What programs and makers of computers fill in when they know no name, and what stands beside many. */
+    private static final Pattern NOBODY =
+            Pattern.compile("((unknown|microsoft|office|windows|corporation|default|user|author"
+                    + "|owner|admin|administrator|guest|anonymous|root|localhost|public|shared|home|none|pc|hp|dell|lenovo"
+                    + "|desktop|laptop|copyright|all|rights|reserved|they|them|hers) ?)+");
 
     private static final Pattern MARKS = Pattern.compile("\\p{M}+");
+
+    /** Letters that Unicode does not take apart, each with what is typed for it. */
+    private static final Map<Integer, String> TYPED_AS = Stream.of(
+                    "ıi łl ŁL øo ØO đd ĐD ðd ÐD ħh ĦH ŧt ŦT ŋn ŊN əe ƏE ßss ẞSS æae ÆAe œoe ŒOe þth ÞTh".split(" ", -1))
+            .collect(toMap(pair -> pair.codePointAt(0), pair -> pair.substring(1)));
 
     private static final LetterMap UNMARKED = new LetterMap(NameSearch::unmarked);
 
     /** A sigma has another small form at the end of a word. */
     private static final LetterMap FOLDED =
             new LetterMap(letter -> unmarked(letter).toLowerCase(Locale.ROOT).replace('ς', 'σ'));
-
-    /** No path, address or number. */
-    private static final Pattern PERSON = Pattern.compile("[\\p{L}\\p{M} .,'’-]+");
 
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}\\p{N}]+");
 
@@ -80,6 +81,13 @@ public final class NameSearch {
                     + " windows-1256 windows-1257 windows-1258 x-windows-874 windows-31j GBK Big5 x-windows-949 IBM850 IBM852 IBM866"
                     + " x-MacRoman x-MacCyrillic KOI8-U ISO-8859-2 EUC-JP";
 
+    /** A name that has no accents where it was removed may have any in a text. */
+    private static final List<Charset> LATIN_PAGES = Stream.of(CODE_PAGES.split(" ", -1))
+            .map(Charset::forName)
+            .filter(page -> page.newEncoder().canEncode("ö"))
+            .filter(page -> page.newEncoder().maxBytesPerChar() == 1)
+            .toList();
+
     /** As JSON and Java write a letter, and as XML does. */
     private static final Pattern ESCAPE = Pattern.compile("(?:\\\\u|&#x)(\\p{XDigit}{4});?|&#(\\d{3,5});");
 
@@ -96,9 +104,6 @@ public final class NameSearch {
     /** It counts only with a capital, since many are also plain words. */
     private record Surname(String key, Pattern spellings) {}
 
-    /** A shorter surname is too often a word, or a part of a code. */
-    private static final int LEAST_SURNAME_LENGTH = 4;
-
     private final List<Name> names = new ArrayList<>();
     private final List<Surname> surnames = new ArrayList<>();
 
@@ -110,11 +115,9 @@ public final class NameSearch {
 
     private NameSearch(List<String> removed, boolean homeFolders) {
         for (String name : removed) {
-            lookFor(name, words(name));
-            String bare = BESIDE_A_NAME.matcher(name).replaceAll(" ");
-            if (!PERSON.matcher(bare).matches() || words(bare).size() < 2 || !isSomebody(bare)) continue;
-            if (!bare.equals(name)) lookFor(name, words(bare));
-            lookForWordsOf(bare);
+            NameParts parts = NameParts.of(name);
+            sought(parts.phrases()).forEach(words -> lookFor(name, words));
+            sought(parts.surnames()).forEach(words -> lookForSurname(String.join("", words)));
         }
         this.homeFolders = homeFolders;
         List<String> foreign = removed.stream()
@@ -160,6 +163,13 @@ public final class NameSearch {
         return HOME.matcher(text).results().map(path -> path.group(1));
     }
 
+    private static Stream<List<String>> sought(List<String> parts) {
+        return parts.stream()
+                .filter(NameSearch::isSomebody)
+                .map(NameSearch::words)
+                .distinct();
+    }
+
     private static boolean isSomebody(String name) {
         String words = String.join(" ", words(name));
         return words.length() > 1
@@ -177,7 +187,10 @@ public final class NameSearch {
     /** Names are often typed without their accents, and with the nearest letters that a keyboard or a code page has. */
     private static String unmarked(int letter) {
         String apart = Normalizer.normalize(Character.toString(letter), Normalizer.Form.NFKD);
-        return inArabicLetters(MARKS.matcher(apart).replaceAll("")).replace('ı', 'i');
+        return inArabicLetters(MARKS.matcher(apart).replaceAll(""))
+                .codePoints()
+                .mapToObj(bare -> TYPED_AS.getOrDefault(bare, Character.toString(bare)))
+                .collect(joining());
     }
 
     private static String inArabicLetters(String text) {
@@ -202,12 +215,8 @@ public final class NameSearch {
                 Pattern.compile(distinctive ? orders : "(?<!" + CASED + ")(" + orders + ")(?!" + CASED + ")")));
     }
 
-    /** Which word is the surname differs from one country to the next, so each counts. */
-    private void lookForWordsOf(String name) {
-        for (String word : words(name)) {
-            if (word.length() >= LEAST_SURNAME_LENGTH && isSomebody(word))
-                surnames.add(new Surname(word, Pattern.compile("(?<!\\p{L})(?=\\p{Lu})(?iu:" + word + ")(?!\\p{L})")));
-        }
+    private void lookForSurname(String word) {
+        surnames.add(new Surname(word, Pattern.compile("(?<!\\p{L})(?=\\p{Lu})(?iu:" + word + ")(?!\\p{L})")));
     }
 
     private List<String> results(String ending, InputStream content) throws IOException {
@@ -262,7 +271,9 @@ public final class NameSearch {
             String text = new String(piece, 0, length, UTF_8);
             searchText(text);
             if (text.contains("\ufffd")) {
-                for (Charset page : codePages) searchText(new String(piece, 0, length, page));
+                var pages = new LinkedHashSet<>(codePages);
+                if (mayBeLatin(piece, length)) pages.addAll(LATIN_PAGES);
+                for (Charset page : pages) searchText(new String(piece, 0, length, page));
             }
             if (!text.contains("\0") && (text.contains("\\") || text.contains("&#"))) searchText(unescaped(text));
             if (text.contains("\0")) {
@@ -271,6 +282,13 @@ public final class NameSearch {
             if (length < PIECE) return;
             System.arraycopy(piece, PIECE - OVERLAP, piece, 0, OVERLAP);
         }
+    }
+
+    /** Half of the bytes of compressed data are not ASCII. Reading those in every Latin page would take minutes for a large file. */
+    private static boolean mayBeLatin(byte[] piece, int length) {
+        int high = 0;
+        for (int i = 0; i < length; i++) high += piece[i] >>> 31;
+        return high < PIECE / 3;
     }
 
     private static String unescaped(String text) {
