@@ -207,9 +207,13 @@ public final class Fetcher implements Closeable {
         Duration limit = isChecked()
                 ? patience.onceSaved()
                 : hasAnswered || hasBegun() ? patience.onceBegun() : patience.atFirst();
-        if (!isWaiting && !isChecked()) progress.onNote("Waiting for the sender...");
+        long now = System.nanoTime();
+        if (!isWaiting && !isChecked()) {
+            progress.onNote("Waiting for the sender...");
+            if (hasAnswered) heardAtNanos = now; // The silence so far may have been this program's, if it was stopped.
+        }
         isWaiting = true;
-        if (Duration.ofNanos(System.nanoTime() - heardAtNanos).compareTo(limit) < 0) return true;
+        if (Duration.ofNanos(now - heardAtNanos).compareTo(limit) < 0) return true;
         if (!isChecked()) {
             throw new Problem(
                     "The sender does not answer. Their `hollowmere share` is not running, or the link has been used.",

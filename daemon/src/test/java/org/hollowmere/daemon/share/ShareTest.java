@@ -297,6 +297,19 @@ class ShareTest {
         }
     }
 
+    /** However little patience it has, it has used none when it finds its stream broken. */
+    @Test
+    void aReceiverThatWasStoppedForLongerThanItsPatienceTriesAgain() throws Exception {
+        var streams = new ArrayDeque<>(List.of(
+                new Script(new ShareMessage.Files(new Manifest(List.of(entry("a", ""))), false)),
+                new Script(files(entry("a", "")), Signal.DONE)));
+        var least = new Fetcher.Patience(Duration.ZERO, Duration.ofNanos(1), Duration.ZERO, Duration.ZERO);
+
+        try (var fetcher = new Fetcher(linkOf(false), root.resolve("to"), progress)) {
+            assertThat(fetcher.fetch(streams::remove, least)).containsExactly(root.resolve("to/a"));
+        }
+    }
+
     @Test
     void aListWithoutEndIsRefused() {
         var piece = new ShareMessage.Files(new Manifest(List.of(entry("a", ""))), false);
