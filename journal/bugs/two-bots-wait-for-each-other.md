@@ -10,4 +10,4 @@ A service sent a mailbox two notices. For each, the `async` handler asked the se
 
 **The cure.** A stream of a library's `send`s now [says that it belongs to a series](../decisions/series-of-streams.md). Only those of one sender wait for each other, and so do a peer's answers to one stream. Their handlers no longer overlap.
 
-**The cost.** The streams of a sender on the bare socket, in Java or on the web are served side by side, as in b664abbb, unless they name a series. A request can pass the same sender's notices while those wait for an `async` handler.
+**The cost.** The streams of a sender on the bare socket or in Java are served side by side, as in b664abbb, unless they name a series. A request can pass the same sender's notices while those wait for an `async` handler.

@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
+import { connect } from "node:net";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { after, test } from "node:test";
 import { Tab, hollowmere, launch, root, serve, until } from "./rig.js";
 
@@ -37,6 +39,21 @@ test("more than a window's worth arrives once each, in order", async () => {
   const sizes = [...Array(40).keys()].map((number) => 100_000 + number);
   await page.evaluate((all) => Promise.all(all.map((size) => writer.send(reader.address, "x".repeat(size)))), sizes);
   assert.deepEqual(await page.evaluate(() => inbox.splice(0)), sizes.map((size) => `${"x".repeat(20)} ${size}`));
+});
+
+test("a mailbox is told that the streams to it continue each other", async (context) => {
+  const socket = connect(join(testnet, "6/api.sock"));
+  context.after(() => socket.destroy());
+  const lines = createInterface({ input: socket })[Symbol.asyncIterator]();
+  const next = async (isWanted) => {
+    for (;;) {
+      const line = JSON.parse((await lines.next()).value);
+      if (isWanted(line)) return line;
+    }
+  };
+  socket.write(`${JSON.stringify({ id: 1, op: "open", name: `web-${Date.now()}`, mailbox: true, one_copy: true })}\n`);
+  assert.equal(await outcomeOf((await next((line) => line.id === 1)).address, "Hello"), "delivered");
+  assert.equal((await next((line) => line.event === "message")).in_series, true);
 });
 
 test("an application is told when its router stops", async () => {
