@@ -59,6 +59,21 @@ class HandlersIT extends ScriptedCases {
     }
 
     @ForHandlers
+    void streamsOfNoSeriesAreTakenInTheOrderOfTheirArrivalAndPassOnlyOneThatWaits(Library library) throws Exception {
+        start(library, "file");
+        List<String> texts = List.of("note-0", "note-1", "wait-2", "note-3", "note-4", "note-5");
+        for (int i = 0; i < 6; i++) router.show("them", "in-" + i / 4, i % 4, texts.get(i));
+        router.drain(puppet);
+
+        assertThat(puppet.tell("serve").lines(5))
+                .containsExactly(
+                        "handling note-0", "handling note-1", "handling wait-2", "handling note-4", "handling note-5");
+        router.awaitAck("in-1", 1);
+        assertThat(router.acked("in-0")).isLessThan(2);
+        assertThat(puppet.tell("release").line()).isEqualTo("handling note-3");
+    }
+
+    @ForHandlers
     void theNextStreamOfASeriesWaitsForAHandlerThatAsksItsSender(Library library) throws Exception {
         start(library, "file");
         puppet.tell("serve");

@@ -23,7 +23,7 @@ final class ModelRouter {
     static final int WINDOW = 100_000;
 
     /** A stream of messages to the program. {@code answered} is the label of the request that it answers, or empty. */
-    record Incoming(String id, String from, String answered, List<String> texts) {}
+    record Incoming(String id, String from, String answered, boolean isInSeries, List<String> texts) {}
 
     /** Of an answer, which come one by one. */
     private static final int PARTS = 4;
@@ -173,7 +173,8 @@ final class ModelRouter {
         delivered.add(text);
         if (!text.startsWith("ask-")) return;
         if (next.getValue().all().get("key") instanceof String key && !keys.add(key)) return;
-        incoming.add(new Incoming(label, next.getValue().text("to"), label, new ArrayList<>(List.of("re-" + text))));
+        incoming.add(
+                new Incoming(label, next.getValue().text("to"), label, false, new ArrayList<>(List.of("re-" + text))));
     }
 
     private void end(String label, Outgoing stream, String reason) throws IOException {
@@ -192,7 +193,7 @@ final class ModelRouter {
             var more = new ArrayList<Object>(List.of("again", !shownBefore.add(text)));
             if (!stream.answered.isEmpty()) more.addAll(List.of("answers", stream.answered));
             if (!isMailbox) more.addAll(List.of(ScriptedCases.live()));
-            else if (stream.answered.isEmpty()) more.addAll(List.of(ScriptedCases.inSeries()));
+            else if (stream.isInSeries) more.addAll(List.of(ScriptedCases.inSeries()));
             arrivals.getLast().add(text);
             socket.show(stream.from, stream.id, seq, text, more.toArray());
         }

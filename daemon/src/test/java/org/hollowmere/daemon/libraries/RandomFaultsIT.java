@@ -46,6 +46,7 @@ class RandomFaultsIT extends ScriptedCases {
     private SplittableRandom random;
     private ModelRouter model;
     private boolean isMailbox;
+    private boolean hasBareSenders;
     private boolean isServing;
     private String lastRead = "";
     private int linesJudged;
@@ -55,6 +56,18 @@ class RandomFaultsIT extends ScriptedCases {
         return Stream.of(Library.PYTHON, Library.NODE)
                 .flatMap(library -> LongStream.range(0, Long.getLong("hollowmere.runs", 6))
                         .mapToObj(run -> Arguments.of(library, run % 3 == 2 ? "live" : "file", Seeds.of(run))));
+    }
+
+    static Stream<Arguments> runsOfAMailbox() {
+        return runs().filter(run -> run.get()[1].equals("file"));
+    }
+
+    /** Requests name no series, and nor need a sender on the bare socket. */
+    @ParameterizedTest
+    @MethodSource("runsOfAMailbox")
+    void alsoIfSomeStreamsAreInNoSeries(Library library, String keeping, long seed) throws Exception {
+        hasBareSenders = true;
+        theContractHolds(library, keeping, seed);
     }
 
     @ParameterizedTest
@@ -144,7 +157,8 @@ class RandomFaultsIT extends ScriptedCases {
         List<Incoming> open =
                 model.incoming.stream().filter(it -> it.answered().isEmpty()).toList();
         if (open.size() < 3 || random.nextInt(8) == 0) {
-            model.incoming.add(new Incoming("in-" + name, peer, "", new ArrayList<>()));
+            boolean isInSeries = !hasBareSenders || random.nextBoolean();
+            model.incoming.add(new Incoming("in-" + name, peer, "", isInSeries, new ArrayList<>()));
             return;
         }
         String kind = random.nextInt(40) > 0
@@ -217,12 +231,18 @@ class RandomFaultsIT extends ScriptedCases {
 
     private boolean isPassedBy(String text, String earlier) {
         Incoming stream = streamOf.get(earlier);
+        Incoming own = Objects.requireNonNull(streamOf.get(text));
         return stream != null
                 && !begun.contains(earlier)
-                && stream.from()
-                        .equals(Objects.requireNonNull(streamOf.get(text)).from())
+                && stream.from().equals(own.from())
+                && ((stream.isInSeries() && own.isInSeries()) || couldBegin(earlier, stream))
                 && stream.texts().subList(0, stream.texts().indexOf(earlier)).stream()
                         .noneMatch(it -> it.matches("(raise|abort)-.*"));
+    }
+
+    /** Nothing is ahead of it in its stream, or in a series. */
+    private static boolean couldBegin(String text, Incoming stream) {
+        return !stream.isInSeries() && stream.texts().getFirst().equals(text);
     }
 
     private void judgeAcks(Incoming stream) {
