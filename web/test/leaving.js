@@ -44,6 +44,14 @@ const freezeOnceSending = (page, hasFiles) => {
   return true;
 };
 
+// The receipt has been drawn, but nobody can have read it.
+const freezeAtReceipt = (page) => {
+  const frame = page.defaultView.frameElement;
+  new MutationObserver(() => /Sent\./.test(page.querySelector("main").innerText) && frame.remove())
+    .observe(page.querySelector("main"), { childList: true, subtree: true, attributes: true });
+  return true;
+};
+
 const goToBackground = (page) => Object.defineProperty(page, "hidden", { value: true }) && true;
 
 const WAYS = {
@@ -51,6 +59,11 @@ const WAYS = {
     await tab.inPage(freezeOnceSending, files.length > 0);
     await tab.press("#send");
     await until("the tip", () => threadWith(words));
+  },
+  async "is frozen as it draws its receipt"(tab, words) {
+    await tab.inPage(freezeAtReceipt);
+    await tab.press("#send");
+    await until("the receipt", () => tab.page.evaluate(() => document.querySelector("iframe") === null));
   },
   async "is in the background when its receipt comes"(tab, words) {
     await tab.inPage(goToBackground);

@@ -1,10 +1,12 @@
 // node test/pages.js TESTNET: what a newcomer does with the page besides the straight way.
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { mkdirSync, readFileSync, readdirSync, truncateSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { after, before, test } from "node:test";
-import { Tab, launch, onDesk, serve, temporaryFolder, until } from "./rig.js";
+import { ENVIRONMENT, Tab, launch, onDesk, root, run, serve, temporaryFolder, until } from "./rig.js";
 
 const [testnet] = process.argv.slice(2);
 const invitation = readFileSync(join(testnet, "invitation"), "utf8").trim();
@@ -42,6 +44,19 @@ async function chooseLanguage(tag) {
 
 const asksBeforeLeaving = () => tab.page.evaluate(() => !dispatchEvent(new Event("beforeunload", { cancelable: true })));
 
+test("an invitation that is cut short is not explained in bytes", async () => {
+  const problems = [];
+  for (const cut of [1, 2, 3]) {
+    const other = await Tab.open(browser, `${site.url}#${invitation.slice(0, -cut)}`);
+    await other.press("form[action=invitation] > button");
+    problems.push(await other.text("#problem"));
+    await other.page.close();
+  }
+  await tab.page.bringToFront();
+  assert.match(problems.join(), /a part is missing or mistyped/);
+  assert.doesNotMatch(problems.join(), /byte/);
+});
+
 test("a pasted link outlasts a change of language, and is taken for its invitation", async () => {
   const link = `https://example.org/tips/#${invitation}`;
   await tab.focus("#invitation");
@@ -65,6 +80,25 @@ test("a file that is too large is named, and leaving with only a file attached a
   await until("the other file", () => tab.has("#attached > [data-name]"));
   assert.match(await tab.text("#problem"), /“video\.mp4” is over 5 GB, and has been left out/);
   assert.equal(await asksBeforeLeaving(), true);
+});
+
+test("so does the browser's own Back, and the visit goes on if the source stays", async () => {
+  tab.stays = true;
+  await tab.page.evaluate(() => history.back());
+  await until("the question", () => tab.questions > 0);
+  tab.stays = false;
+  assert.equal(await tab.has('#attached > [data-name="notes.txt"]'), true);
+});
+
+test("a picture of a kind that cannot be cleaned is not told that it moves", async () => {
+  for (const name of ["still.gif", "still.tif"]) {
+    await run("convert", "-size", "20x20", "xc:red", file(name));
+    await tab.pick("#files", file(name));
+    await until(name, () => tab.has(`[data-name="${name}"] [name=agreed]`));
+    assert.match(await tab.inPage((page, wanted) => page.querySelector(`[data-name="${wanted}"]`).innerText, name), /of five kinds: JPEG/);
+    await tab.press(`[data-name="${name}"] > button`);
+    await until("the file to go", async () => !(await tab.has(`[data-name="${name}"]`)));
+  }
 });
 
 test("a large file shows its progress, and can be taken off while it is being screened", async () => {
@@ -96,5 +130,62 @@ test("two taps on Save leave one copy, and the page says so", async () => {
   await tab.type("#text", "Thanks");
   await tab.send();
   assert.deepEqual(readdirSync(file("downloads")), ["file-1.txt"]);
+});
+
+test("a text alone is not measured in bytes, and a phone is not called a computer", async () => {
+  await tab.type("#text", "One more thing");
+  await tab.inPage((page) => {
+    const text = page.querySelector("#progress-text");
+    const stages = (page.defaultView.parent.stages = []);
+    new MutationObserver(() => stages.push(text.textContent)).observe(text, { childList: true });
+  });
+  await tab.press("#send");
+  await until("the text to go", () => tab.inPage((page) => page.querySelector("#text")?.value === "" && page.querySelector("#receipt.success") !== null));
+  const stages = await tab.page.evaluate(() => stages.join());
+  assert.match(stages, /\w/);
+  assert.doesNotMatch(stages, /0 bytes/);
+
+  const allWords = () => tab.inPage((page) => page.body.textContent);
+  assert.doesNotMatch(await allWords(), /computer/);
+  await tab.press("#quit");
+  await tab.text("main > p.box");
+  assert.match(await allWords(), /this device/);
+  assert.doesNotMatch(await allWords(), /computer/);
   await tab.close();
+});
+
+test("a file that another phrase has lost is not blamed on a reload", async () => {
+  tab = await Tab.open(browser, `${site.url}#${invitation}`);
+  await tab.connect();
+  const phrase = await tab.begin();
+  await tab.page.close();
+  tab = await Tab.open(browser, `${site.url}#${invitation}`);
+  await tab.connect();
+  await tab.comeBack(phrase);
+  await tab.pick("#files", file("notes.txt"));
+  await tab.text("#attached > [data-name]");
+  await tab.press("#other-phrase");
+  await tab.begin();
+  const row = await tab.text("#attached > [data-name]");
+  assert.match(row, /must be chosen again/);
+  assert.doesNotMatch(row, /reload/);
+  await tab.close();
+});
+
+test("a desk's page says under which name it saves a file", async (context) => {
+  const desk = spawn(join(root, "hollowmere"), ["desk", "open", "--no-browser", "--data", join(testnet, "desk")], { env: ENVIRONMENT, stdio: ["ignore", "pipe", "inherit"] });
+  const ended = once(desk, "exit");
+  context.after(() => desk.kill() && ended);
+  let said = "";
+  desk.stdout.on("data", (text) => { said += text; });
+  const page = await browser.newPage();
+  await page.goto((await until("the desk's link", () => /http:\S+(?=\s)/.exec(said)))[0]);
+  await page.locator("#passphrase").fill(ENVIRONMENT.HOLLOWMERE_PASSPHRASE);
+  await page.keyboard.press("Enter");
+  await page.locator(`a[href="thread?id=${thread}"]`).click();
+  const link = await page.waitForSelector("a[download]::-p-text(.xlsx)");
+
+  const [, name] = /as (\S+)/.exec(await link.evaluate((element) => element.parentElement.innerText));
+  await link.click();
+  await until(`a file called ${name}`, () => readdirSync(file("downloads")).includes(name));
 });

@@ -18,11 +18,34 @@ const sessionsAt = (bridges) => Promise.all(bridges.map((bridge) => bridge.sessi
 const threadsWith = async (words) =>
   (await onDesk(folder, "list", "--json")).split("\n").filter((line) => line.includes(words)).map((line) => JSON.parse(line).thread);
 
-test("a new tab waits ten minutes before it connects to anything", () => inNewTab(network, {}, async (tab) => {
+// Moves the program's clock for waits, and not the date. Its router takes that for a frozen tab.
+const letPass = (tab, seconds) => Promise.all(tab.page.workers().map((worker) => worker.evaluate((millis) => {
+  const now = performance.now.bind(performance);
+  performance.now = () => now() + millis;
+}, seconds * 1000)));
+
+async function secondsLeft(tab) {
+  const [, minutes, seconds] = /Time left: (\d+):(\d+)/.exec(await tab.text("#activity"));
+  return 60 * minutes + Number(seconds);
+}
+
+test("a new tab waits ten minutes before it connects, and at random before it calls, and goes on by itself", () => inNewTab(network, {}, async (tab, { seconds }) => {
   await tab.press("form[action=invitation] > button");
   await tab.text("#call");
   assert.match(await tab.text("#activity"), /Time left: 10:/);
+  await letPass(tab, 420);
+  await until("the time to pass", async () => (await secondsLeft(tab)) < 300);
+  await tab.press("#call");
+  assert.match(await tab.text("#receipt"), /not over/);
   assert.deepEqual(await sessionsAt(network.bridges), [0, 0]);
+
+  const before = seconds();
+  await letPass(tab, 240);
+  await until("the second wait", async () => /is connected/.test(await tab.text("main")));
+  const left = await secondsLeft(tab);
+  assert.ok(left <= 300 && left + (seconds() - before) >= 29, `it waits for ${left} s`);
+  await letPass(tab, 300);
+  await tab.text("#first");
 }));
 
 test("the page is at most 1 MB with gzip", () => {
