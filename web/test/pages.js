@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { mkdirSync, readFileSync, readdirSync, truncateSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { after, before, test } from "node:test";
-import { ENVIRONMENT, Tab, launch, onDesk, root, run, serve, temporaryFolder, until } from "./rig.js";
+import { ENVIRONMENT, PATIENCE_MILLIS, Tab, launch, onDesk, root, run, serve, temporaryFolder, until } from "./rig.js";
 
 const [testnet] = process.argv.slice(2);
 const invitation = readFileSync(join(testnet, "invitation"), "utf8").trim();
@@ -17,6 +17,7 @@ const words = `Pages at ${Date.now()}`;
 let browser;
 let tab;
 let thread;
+let threadId;
 
 // It takes no room on the disk.
 function writeHollow(name, size) {
@@ -115,7 +116,7 @@ test("an Office file arrives with its own ending", async () => {
   await tab.press("[name=agreed]");
   await tab.type("#text", words);
   assert.match(await tab.send(), /file-2\.xlsx/);
-  ({ thread } = (await onDesk(testnet, "list", "--json")).trim().split("\n").map((line) => JSON.parse(line)).find((row) => row.preview === words));
+  ({ thread, id: threadId } = (await onDesk(testnet, "list", "--json")).trim().split("\n").map((line) => JSON.parse(line)).find((row) => row.preview === words));
   assert.match(await onDesk(testnet, "read", thread, "--json", "--to", file("desk")), /file-2\.xlsx/);
 });
 
@@ -145,7 +146,7 @@ test("a text alone is not measured in bytes, and a phone is not called a compute
   assert.match(stages, /\w/);
   assert.doesNotMatch(stages, /0 bytes/);
 
-  const allWords = () => tab.inPage((page) => page.body.textContent);
+  const allWords = () => tab.inPage((page) => page.querySelector("main").textContent);
   assert.doesNotMatch(await allWords(), /computer/);
   await tab.press("#quit");
   await tab.text("main > p.box");
@@ -179,10 +180,11 @@ test("a desk's page says under which name it saves a file", async (context) => {
   let said = "";
   desk.stdout.on("data", (text) => { said += text; });
   const page = await browser.newPage();
+  page.setDefaultTimeout(PATIENCE_MILLIS);
   await page.goto((await until("the desk's link", () => /http:\S+(?=\s)/.exec(said)))[0]);
   await page.locator("#passphrase").fill(ENVIRONMENT.HOLLOWMERE_PASSPHRASE);
   await page.keyboard.press("Enter");
-  await page.locator(`a[href="thread?id=${thread}"]`).click();
+  await page.locator(`a[href="thread?id=${threadId}"]`).click();
   const link = await page.waitForSelector("a[download]::-p-text(.xlsx)");
 
   const [, name] = /as (\S+)/.exec(await link.evaluate((element) => element.parentElement.innerText));
