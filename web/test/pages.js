@@ -150,7 +150,7 @@ test("a text alone is not measured in bytes, and a phone is not called a compute
   assert.doesNotMatch(await allWords(), /computer/);
   await tab.press("#quit");
   await tab.text("main > p.box");
-  assert.match(await allWords(), /this device/);
+  assert.match(await allWords(), /the device off/);
   assert.doesNotMatch(await allWords(), /computer/);
   await tab.close();
 });

@@ -53,7 +53,6 @@ export class Responder {
   #beginSome(handler) {
     const until = performance.now() + SLICE_MILLIS;
     if (this.#session !== this.#inbox.session) this.#giveBackTurns();
-    for (let first; (first = this.#inbox.lendNext()); ) this.#queue(first);
     for (let turn; this.#inHand < MAX_IN_HAND && (turn = this.#nextTurn()); ) {
       const arrival = this.#inbox.takeLent(turn.streamId);
       if (arrival) void this.#handle(handler, arrival, turn.series);
@@ -95,7 +94,12 @@ export class Responder {
     this.#turns.set(sender, streams);
   }
 
+  #queueArrivals() {
+    for (let first; (first = this.#inbox.lendNext()); ) this.#queue(first);
+  }
+
   #nextTurn() {
+    this.#queueArrivals(); // Also what has just been given back.
     if (!this.#answers.hasRoom()) return undefined;
     for (const [sender, streams] of this.#turns) {
       if (!this.#answers.hasRoomFor(sender)) continue;
@@ -130,6 +134,7 @@ export class Responder {
    * @param {Message} finished @param {string | undefined} series
    */
   #passOn({ sender, streamId }, series) {
+    this.#queueArrivals(); // One of them may be the next.
     const waiting = this.#behind.get(series) ?? new Heap();
     const number = this.#inbox.firstNumber(streamId);
     if (number < Infinity) waiting.add({ number, streamId, series });

@@ -62,8 +62,7 @@ class Responder:
             self._give_back_turns()
             for waiting in self._behind.values():
                 self._give_back_all(waiting)
-        while first := self._inbox.lend_next():
-            self._queue(first)
+        self._queue_arrivals()
         until = time.monotonic() + SLICE_SECONDS
         while self._in_hand < MAX_IN_HAND and (turn := self._next_turn()):
             _, stream_id, series = turn
@@ -74,6 +73,10 @@ class Responder:
             if time.monotonic() > until:
                 return True
         return False
+
+    def _queue_arrivals(self) -> None:
+        while first := self._inbox.lend_next():
+            self._queue(first)
 
     def _queue(self, first: Message) -> None:
         waiting = self._behind.get(first._series)
@@ -127,6 +130,7 @@ class Responder:
 
     def _pass_on(self, finished: Message, series: Series) -> None:
         """To the next message of its stream, or of its series."""
+        self._queue_arrivals()  # One of them may be the next.
         stream_id = finished.stream_id
         waiting = self._behind[series] if series else []
         if (number := self._inbox.first_number(stream_id)) < math.inf:

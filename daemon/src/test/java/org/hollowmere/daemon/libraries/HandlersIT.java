@@ -90,6 +90,33 @@ class HandlersIT extends ScriptedCases {
     }
 
     @ForHandlers
+    void aHandlerThatEndsAsMessagesComeIsFollowedByTheFirstOfThem(Library library) throws Exception {
+        start(library, "file");
+        puppet.tell("serve");
+        router.show("them", "in-0", 0, "consult", inSeries());
+        Fields question = router.next("send");
+        router.deliver(question);
+        assertThat(puppet.tell("freeze 0.5").lines(2)).containsExactly("handling consult", "frozen");
+
+        router.show("them", "in-1", 0, "note-1", inSeries());
+        router.show("them", "in-0", 1, "note-2", inSeries());
+        router.show("them", question.text("stream"), 0, "details");
+
+        assertThat(puppet.lines(2)).containsExactly("handling note-1", "handling note-2");
+    }
+
+    @ForHandlers
+    void aSeriesGoesOnUnpromptedBehindAStreamWhoseHandlerHasFailed(Library library) throws Exception {
+        start(library, "file");
+        router.show("them", "in-0", 0, "raise", inSeries());
+        router.show("them", "in-0", 1, "note-left", inSeries());
+        router.show("them", "in-1", 0, "note-next", inSeries());
+        router.drain(puppet);
+
+        assertThat(puppet.tell("serve").lines(2)).containsExactly("handling raise", "handling note-next");
+    }
+
+    @ForHandlers
     void aSeriesThatANewConnectionShowsAgainKeepsItsOrder(Library library) throws Exception {
         start(library, "file");
         puppet.tell("serve");
