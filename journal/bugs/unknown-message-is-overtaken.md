@@ -10,6 +10,6 @@ In one run with faults, 26 messages to a drop failed as `unknown`, and were show
 
 **The first cure** had the libraries make that resend by themselves; ddc8b6ed has the code. It [showed messages twice](library-resend-is-shown-twice.md), and [blocked a mailbox](failed-keyed-message-blocks-its-drop.md), so it was undone.
 
-**The cure.** The next stream [says which messages have failed](../decisions/series-of-streams.md). The reader records that on two hosts before it shows the stream, and discards those that turn up later. [Three cases are left](keyed-message-to-an-address-is-overtaken.md).
+**The cure.** The next stream [says which messages have failed](../decisions/series-of-streams.md). The reader records that on two hosts before it shows the stream, and discards those that turn up later. [Two cases are left](failed-reply-is-overtaken.md).
 
 **The cost.** Such a message used to arrive late, and now does not arrive. Its sender was told `unknown`. The first message after a failure is shown one round trip later, and a header has 24 bytes more.

@@ -18,4 +18,4 @@ The others were weighed by reading, and only the last was built.
 | Withdraw all that failed, whether met or not | A message that was shown and not acknowledged would be gone on the next connection |
 | Send the failed message again, with a key (ddc8b6ed) | It doubled messages, and blocked mailboxes |
 
-**What is not covered** is in [the open bug](../bugs/keyed-message-to-an-address-is-overtaken.md). The Spin models have no series. The rule is tested by `WithdrawalsTest`, on real hosts, and by the mailbox's search, which [found three holes in it](../bugs/withdrawn-message-is-shown.md).
+**What is not covered** is in [the open bug](../bugs/failed-reply-is-overtaken.md). The Spin models have no series. The rule is tested by `WithdrawalsTest`, on real hosts, and by the mailbox's search, which [found three holes in it](../bugs/withdrawn-message-is-shown.md).

@@ -202,8 +202,7 @@ export class Outbox {
     const { label: stream, series } = lane;
     const answers = lane.answers === stream ? undefined : lane.answers;
     const fields = fieldsOf(lane.isOpen ? { stream, key } : { stream, key, to, answers, series });
-    // At an address, a resend may be confirmed because its original is there.
-    lane.series?.onWritten(key === undefined || isDrop(lane.peer));
+    lane.series?.onWritten();
     lane.unsettled++;
     this.#queue.onWritten(lane, letter);
     this.#connection.writeFields(`"op":"send",${fields},"data":"${letter.base64}"`, this.#onReply.bind(this, lane, letter));

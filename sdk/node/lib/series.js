@@ -6,22 +6,20 @@ export class Series {
   /** It counts refused ones too, so it is never too low. */ #written = 0;
   /** Of the present stream. */ #first = 0;
   /** Just before that. */ #failed = 0;
-  /** No message below this number may be withdrawn. */ #kept = 0;
+  /** One more than the last that has a receipt. */ #kept = 0;
 
   beginStream() {
     this.#first = this.#written;
     this.#failed = this.#written - this.#kept;
   }
 
-  /** @param {boolean} mayBeWithdrawn */
-  onWritten(mayBeWithdrawn) {
+  onWritten() {
     this.#written++;
-    if (!mayBeWithdrawn) this.#kept = this.#written;
   }
 
   /** @param {number} seq */
   onDelivered(seq) {
-    this.#kept = Math.max(this.#kept, this.#first + seq + 1);
+    this.#kept = this.#first + seq + 1;
   }
 
   toJSON() {

@@ -166,8 +166,8 @@ class Outbox:
             fields += "," + fields_of(opening)
         if "key" in letter.fields:
             fields += f',"key":{encode(letter.fields["key"])}'
-        if lane.series:  # At an address, a resend may be confirmed because its original is there.
-            lane.series.on_written(may_be_withdrawn="key" not in letter.fields or is_drop(lane.peer))
+        if lane.series:
+            lane.series.written += 1
         data = b2a_base64(letter.content, newline=False).decode()
         lane.unsettled += 1
         self._queue.on_written(lane, letter)

@@ -10,16 +10,11 @@ class Series:
     written: int = 0  # It counts refused ones too, so it is never too low.
     first: int = 0  # Of the present stream.
     failed: int = 0  # Just before that.
-    kept: int = 0  # No message below this number may be withdrawn.
+    kept: int = 0  # One more than the last that has a receipt.
 
     def begin_stream(self) -> None:
         self.first = self.written
         self.failed = self.written - self.kept
 
-    def on_written(self, may_be_withdrawn: bool) -> None:
-        self.written += 1
-        if not may_be_withdrawn:
-            self.kept = self.written
-
     def on_delivered(self, seq: int) -> None:
-        self.kept = max(self.kept, self.first + seq + 1)
+        self.kept = self.first + seq + 1

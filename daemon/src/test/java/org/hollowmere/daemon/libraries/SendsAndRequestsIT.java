@@ -210,18 +210,21 @@ class SendsAndRequestsIT extends ScriptedCases {
                 .endsWith(2L, 1L);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/keyed-message-to-an-address-is-overtaken.md",
-            withExceptions = AssertionError.class)
-    void aKeyedMessageIsWithdrawnFromAnAddress() throws Exception {
-        assertThat(seriesOf(sendsAfterAnUnknownOne(Library.PYTHON, "box").getFirst()))
-                .endsWith(2L, 1L);
+    @ForHandlers
+    void aKeyedMessageIsWithdrawnFromAnAddress(Library library) throws Exception {
+        assertThat(seriesOf(sendsAfterAnUnknownOne(library, "box").getFirst())).endsWith(2L, 1L);
     }
 
-    @ForHandlers
-    void anOriginalOnWhichAResendMayRelyIsNotWithdrawn(Library library) throws Exception {
-        assertThat(seriesOf(sendsAfterAnUnknownOne(library, "box").getFirst())).endsWith(2L, 0L);
+    @Test
+    @ExpectedToFail(value = "journal/bugs/failed-reply-is-overtaken.md", withExceptions = AssertionError.class)
+    void theStreamThatFollowsAFailedAnswerWithdrawsIt() throws Exception {
+        start(Library.PYTHON, "file");
+        puppet.tell("serve");
+        router.show("them", "in-0", 0, "question");
+        Fields answer = router.next("send");
+        router.fail(answer, router.accept(answer), "unknown", "timeout");
+
+        assertThat(seriesOf(router.next("send"))).endsWith(1L, 1L);
     }
 
     @ForHandlers
