@@ -59,6 +59,21 @@ class HandlersIT extends ScriptedCases {
     }
 
     @ForHandlers
+    void streamsOfNoSeriesAreTakenInTheOrderOfTheirArrivalAndPassOnlyOneThatWaits(Library library) throws Exception {
+        start(library, "file");
+        List<String> texts = List.of("note-0", "note-1", "wait-2", "note-3", "note-4", "note-5");
+        for (int i = 0; i < 6; i++) router.show("them", "in-" + i / 4, i % 4, texts.get(i));
+        router.drain(puppet);
+
+        assertThat(puppet.tell("serve").lines(5))
+                .containsExactly(
+                        "handling note-0", "handling note-1", "handling wait-2", "handling note-4", "handling note-5");
+        router.awaitAck("in-1", 1);
+        assertThat(router.acked("in-0")).isLessThan(2);
+        assertThat(puppet.tell("release").line()).isEqualTo("handling note-3");
+    }
+
+    @ForHandlers
     void theNextStreamOfASeriesWaitsForAHandlerThatAsksItsSender(Library library) throws Exception {
         start(library, "file");
         puppet.tell("serve");
@@ -72,6 +87,33 @@ class HandlersIT extends ScriptedCases {
 
         router.show("them", question.text("stream"), 0, "details");
         assertThat(puppet.line()).isEqualTo("handling note-next");
+    }
+
+    @ForHandlers
+    void aHandlerThatEndsAsMessagesComeIsFollowedByTheFirstOfThem(Library library) throws Exception {
+        start(library, "file");
+        puppet.tell("serve");
+        router.show("them", "in-0", 0, "consult", inSeries());
+        Fields question = router.next("send");
+        router.deliver(question);
+        assertThat(puppet.tell("freeze 0.5").lines(2)).containsExactly("handling consult", "frozen");
+
+        router.show("them", "in-1", 0, "note-1", inSeries());
+        router.show("them", "in-0", 1, "note-2", inSeries());
+        router.show("them", question.text("stream"), 0, "details");
+
+        assertThat(puppet.lines(2)).containsExactly("handling note-1", "handling note-2");
+    }
+
+    @ForHandlers
+    void aSeriesGoesOnUnpromptedBehindAStreamWhoseHandlerHasFailed(Library library) throws Exception {
+        start(library, "file");
+        router.show("them", "in-0", 0, "raise", inSeries());
+        router.show("them", "in-0", 1, "note-left", inSeries());
+        router.show("them", "in-1", 0, "note-next", inSeries());
+        router.drain(puppet);
+
+        assertThat(puppet.tell("serve").lines(2)).containsExactly("handling raise", "handling note-next");
     }
 
     @ForHandlers
