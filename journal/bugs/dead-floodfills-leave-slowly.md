@@ -16,6 +16,8 @@ This run, with the table's size printed at each census, cuts about 360 of 2,392 
 | four routers that sync often, as floodfills do | 1 to 6 | 17 to 49 | 100 to 266 |
 | three that do not | 0 | 0 or 1 | 0 to 3 |
 
-**Cause.** By reading, only a floodfill's two predecessors notice its death, and gossip spreads each removal. An answer ends after 400 router infos, so while every bucket differs a round covers only a part of the table. Other routers remove only what three floodfills all lack.
+**Cause.** Only a floodfill's two predecessors notice its death, and gossip spreads each removal. Every floodfill pings what it is told of, so the number that it knows doubles about every 7 s: a round and a timeout. Other routers remove only what three floodfills all lack.
 
-**Next.** For the denials, let a floodfill doubt when many of its own calls fail, and not when its table has shrunk. For the builds and lookups, let an answer name recent removals first. Neither was tried.
+**The denials are cured** [another way](../decisions/ten-minutes-of-doubt.md). Builds and lookups still meet the dead, and go round them.
+
+**Next.** An audit that went on while over a sixteenth of its pings fail would find them in seconds, but costs every floodfill hundreds of handshakes in a storm. An answer could name recent removals first. Neither was tried.

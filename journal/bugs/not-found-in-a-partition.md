@@ -34,3 +34,5 @@ For that long after a real mass failure, a ping to an offline address says `time
 
 **That did not hold with 3,840 floodfills.** In [the next rehearsal](../measurements/rehearsal-with-hot-addresses.md#the-second) readers were told `not_found` all through a cut of 15%, and from its end on. So they and the replicas took their tables to be steady.
 The dead [leave so large a table too slowly](dead-floodfills-leave-slowly.md) to count as a fall within the first minute.
+
+**The first ten minutes no longer rest on the table's size.** The replicas that had the owner's record [remember its key](../decisions/ten-minutes-of-doubt.md), however few routers were cut off with it. What is left is the larger side after ten minutes, or after midnight UTC.

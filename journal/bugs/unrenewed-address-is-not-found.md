@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: FalseDenialTest, for the part that is cured. Its norIsAPersonWhenTheyHaveBeenLostForLonger and OpenBugsTest (expected to fail) for the rest
+    Test: FalseDenialTest and OpenBugsTest, for the first ten minutes. FalseDenialTest.norIsAPersonAfterTenMinutesOfThat (expected to fail) for the rest
     Found by: `sim --explore --unlisted --seed 950071` at 363b3795
 
 A record is fresh for 24 s. Floodfills keep it for 60 s, and meanwhile say *lapsed*, so that a sender waits for an owner that is only late. After that they say `not_found`, though the owner may be running and trying.
@@ -18,3 +18,5 @@ In both, no floodfill had a fresh record of the address. But by reading, an ackn
 **What is left.** After a minute without a renewal, no floodfill can tell such an owner from one that has gone. And an acknowledgement for the old key still counts towards `ready` after midnight.
 
 **Since then,** [a message waits for the next renewal](../decisions/silence-proves-nothing.md) for its whole time, however long ago the last was, and [only today's key](ready-by-tomorrows-key.md) makes an owner ready. A person who asks after a minute without a renewal is still told `not_found`.
+
+**That minute is now ten,** since floodfills [remember a key for so long](../decisions/ten-minutes-of-doubt.md). A person is still denied after that, and after midnight UTC if the renewals stopped over a minute before it.

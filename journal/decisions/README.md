@@ -158,6 +158,7 @@ Written by `scripts/journal-index`.
 - [A stream that its own earlier tries had walled in](stream-walled-in.md)
 - [A surge beside conversations](surge.md)
 - [A whole network that is suspended](suspended-machine.md)
+- [A floodfill doubts an absence for ten minutes](ten-minutes-of-doubt.md)
 - [What a message costs a busy address's thread](the-busy-thread.md)
 - [The job, the target and the first choices](the-job.md)
 - [The source's page in a browser's tab](the-sources-web-page.md)

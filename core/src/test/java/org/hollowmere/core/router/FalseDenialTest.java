@@ -13,6 +13,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.garlic.SiteInvitation;
+import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
@@ -23,6 +24,7 @@ import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -170,15 +172,27 @@ final class FalseDenialTest {
         assertNotDeniedAfterLostRenewals(caller, Duration.ofHours(24), 36_000);
     }
 
-    @Test
-    void norIsAMessageWhenTheyHaveBeenLostForLonger() throws Refused {
-        assertNotDeniedAfterLostRenewals(Caller.MESSAGE, Duration.ofHours(12), 90_000);
+    @ParameterizedTest
+    @CsvSource({"MESSAGE, 90000", "PERSON, 90000", "PERSON, 540000", "MESSAGE, 700000"})
+    void norWhenTheyHaveBeenLostForLonger(Caller caller, long millis) throws Refused {
+        assertNotDeniedAfterLostRenewals(caller, Duration.ofHours(12), millis);
     }
 
     @Test
     @ExpectedToFail(value = "journal/bugs/unrenewed-address-is-not-found.md", withExceptions = AssertionError.class)
-    void norIsAPersonWhenTheyHaveBeenLostForLonger() throws Refused {
-        assertNotDeniedAfterLostRenewals(Caller.PERSON, Duration.ofHours(12), 90_000);
+    void norIsAPersonAfterTenMinutesOfThat() throws Refused {
+        assertNotDeniedAfterLostRenewals(Caller.PERSON, Duration.ofHours(12), 700_000);
+    }
+
+    @Test
+    void butAPersonIsSoonToldOfAnAddressThatLeftOverTenMinutesAgo() throws Refused {
+        App site = network.relays.getFirst().host(keys);
+        App reader = network.relays.getLast().hostUnpublished();
+        site.destination().close();
+        network.run(Replication.DOUBT_MILLIS + 1_000);
+        reader.visit(address);
+        network.run(2_000);
+        assertThat(reader.failureReasons).containsExactly(Reason.NOT_FOUND);
     }
 
     @Test

@@ -115,7 +115,7 @@ final class InvitedReadersTest {
         site.destination().admitOnly(readers(ada));
         assertThat(site.destination().status().streams()).isZero();
         assertThat(failureOf(stranger)).isEqualTo(Reason.TIMEOUT);
-        assertThat(failureOf(stranger)).isIn(Reason.NOT_FOUND, Reason.TIMEOUT);
+        assertThat(failureOf(stranger).code()).isIn("not_found", "timeout");
         visitor(2, ada).tell(site, new byte[1]);
         assertThat(site.received).hasSize(2);
     }

@@ -6,7 +6,6 @@ import org.hollowmere.lab.scenario.Scenario;
 import org.hollowmere.lab.scenario.Scenarios;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pairs of IP address and record, and denials of online addresses. Each scenario shows many, whatever is drawn. */
 @Tag("slow")
@@ -22,8 +21,7 @@ class OpenBugsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/unrenewed-address-is-not-found.md", withExceptions = AssertionError.class)
-    void norDoesAnybodyAnAddressWhoseRenewalsAreLost() throws Exception {
+    void nobodyDeniesAnAddressWhoseRenewalsAreLost() throws Exception {
         Explorer.Result result = explorer.run(everydayUnlisted(100, """
                 {"at_s": 0, "kind": "degrade", "who": "hot_hosts", "count": 2, "for_s": 100, "loss": 0.99}"""));
 

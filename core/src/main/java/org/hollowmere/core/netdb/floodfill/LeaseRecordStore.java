@@ -10,6 +10,7 @@ import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.netdb.record.LeaseRecord;
 import org.hollowmere.core.netdb.record.NetDbReply;
 import org.hollowmere.core.netdb.record.RecordKey;
+import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +21,16 @@ import org.jspecify.annotations.Nullable;
  * out.
  */
 public final class LeaseRecordStore {
-    /** Much longer than a record stays fresh, so that an owner whose renewals are late is not taken to have gone. */
+    /** Much longer than a record stays fresh, so that an owner whose renewals are late need not send it again. */
     private static final long KEEP_MILLIS = 60_000;
+
+    /** So many keys are remembered for each record that fits, since keys come and go, and change at midnight. */
+    private static final int KEYS_PER_RECORD = 4;
 
     private final Environment env;
     private final ExpiringMap<RecordKey, LeaseRecord> settled;
     private final RandomEvictionMap probation;
+    private final ExpiringMap<Long, Boolean> recentKeys;
 
     /** So that a renewal or an update is not verified again when it is put. */
     private @Nullable LeaseRecord lastVerified;
@@ -34,6 +39,7 @@ public final class LeaseRecordStore {
         this.env = env;
         this.settled = new ExpiringMap<>(env.timers(), KEEP_MILLIS, capacity / 2);
         this.probation = new RandomEvictionMap(env.timers(), env.random(), KEEP_MILLIS, capacity - capacity / 2);
+        this.recentKeys = new ExpiringMap<>(env.timers(), Replication.DOUBT_MILLIS, KEYS_PER_RECORD * capacity);
     }
 
     /** The reader checks freshness itself. Checking here only avoids sending a record that it would reject. */
@@ -71,13 +77,9 @@ public final class LeaseRecordStore {
         return records;
     }
 
-    boolean hasHad(BlindedKey key) {
-        return !held(key).isEmpty();
-    }
-
-    /** Whether a missing record may have been evicted. */
-    boolean isOverrun() {
-        return probation.mayHaveLostOne();
+    /** Whether the key's owner may have been renewing it lately, and so may only be late or cut off. */
+    boolean mayHaveHad(BlindedKey key) {
+        return recentKeys.isFull() || recentKeys.has(key.revealPrefix());
     }
 
     /** The held record with this signature. Null unless the signature covers it. */
@@ -136,9 +138,13 @@ public final class LeaseRecordStore {
     private boolean keep(LeaseRecord record) {
         RecordKey key = record.freshness().recordKey();
         assert !(settled.has(key) && probation.get(key) != null);
-        if (!settled.has(key) && settled.isFull()) return probation.put(record);
-        probation.remove(key);
-        settled.put(key, record);
+        if (settled.has(key) || !settled.isFull()) {
+            probation.remove(key);
+            settled.put(key, record);
+        } else if (!probation.put(record)) {
+            return false;
+        }
+        recentKeys.put(record.freshness().key().revealPrefix(), true);
         return true;
     }
 

@@ -2,7 +2,6 @@ package org.hollowmere.core.netdb.floodfill;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.netdb.record.LeaseRecord;
 import org.hollowmere.core.netdb.record.RecordKey;
 import org.hollowmere.core.time.ExpiringMap;
@@ -17,17 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class RandomEvictionMap {
     private static final int PROBES_FOR_A_FREE_PLACE = 16;
 
-    private final Timers timers;
     private final RandomGenerator random;
     private final ExpiringMap<RecordKey, LeaseRecord> records;
 
     /** A place is free once its key has no record. */
     private final @Nullable RecordKey[] places;
 
-    private long evictedAt = Long.MIN_VALUE;
-
     RandomEvictionMap(Timers timers, RandomGenerator random, long keepMillis, int capacity) {
-        this.timers = timers;
         this.random = random;
         records = new ExpiringMap<>(timers, keepMillis, capacity);
         places = new RecordKey[capacity];
@@ -50,11 +45,6 @@ final class RandomEvictionMap {
         records.remove(key);
     }
 
-    /** Whether a record was evicted so recently that it could still be fresh. */
-    boolean mayHaveLostOne() {
-        return timers.now() < evictedAt + FreshnessSignature.GOOD_FOR_MILLIS;
-    }
-
     List<LeaseRecord> all() {
         return records.values();
     }
@@ -68,7 +58,6 @@ final class RandomEvictionMap {
         if (occupant != null) {
             if (!mayEvict) return false;
             records.remove(occupant);
-            evictedAt = timers.now();
         }
         places[place] = key;
         return true;

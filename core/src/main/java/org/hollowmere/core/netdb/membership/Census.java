@@ -11,9 +11,6 @@ import org.hollowmere.core.time.Timers;
  * smaller waits for a day, by the majority rule of a quorum system, with the largest recent table as the membership.
  */
 final class Census {
-    /** After this, a majority takes the floodfills that are still missing for dead. */
-    private static final long MEMBERSHIP_MILLIS = 600_000;
-
     /** A minority cannot tell, as in dynamic voting. But one that really is all that is left must be steady again some day. */
     private static final long LONGEST_PARTITION_MILLIS = 86_400_000;
 
@@ -37,8 +34,8 @@ final class Census {
         this.timers = timers;
         filledAt = timers.now() + FILLING_MILLIS;
         recentSizes = new ExpiringMap<>(timers, Replication.SETTLING_MILLIS, MAX_SIZES);
-        settledSizes = new ExpiringMap<>(timers, MEMBERSHIP_MILLIS, MAX_SIZES);
-        sizesBeforeLosses = new ExpiringMap<>(timers, MEMBERSHIP_MILLIS, MAX_SIZES);
+        settledSizes = new ExpiringMap<>(timers, Replication.DOUBT_MILLIS, MAX_SIZES);
+        sizesBeforeLosses = new ExpiringMap<>(timers, Replication.DOUBT_MILLIS, MAX_SIZES);
     }
 
     void count(int subnets) {

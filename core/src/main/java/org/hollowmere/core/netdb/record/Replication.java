@@ -16,6 +16,9 @@ public final class Replication {
     /** The time that owners need to learn that a floodfill has come or gone, and to store their records accordingly. */
     public static final long SETTLING_MILLIS = 45_000;
 
+    /** A floodfill or an owner that has fallen silent may be cut off or overloaded. After this it is taken to have gone. */
+    public static final long DOUBT_MILLIS = 600_000;
+
     private Replication() {}
 
     /**

@@ -8,10 +8,12 @@ import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.garlic.Slot;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.LyingFloodfill;
+import org.hollowmere.core.netdb.record.BlindedKey;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.netdb.record.LeaseRecord;
 import org.hollowmere.core.netdb.record.NetDbReply;
 import org.hollowmere.core.netdb.record.NetDbRequest;
+import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
@@ -58,7 +60,8 @@ class JunkTest {
         List<LeaseRecord> late = fill(recordStore, liar, SMALL_SHELF / 4, LEASE_SET);
         fill(recordStore, liar, 2 * SMALL_SHELF, 100);
         assertThat(shareHeld(recordStore, late)).isEqualTo(1);
-        assertThat(recordStore.isOverrun()).isFalse();
+        assertThat(recordStore.mayHaveHad(liar.junk(LEASE_SET).freshness().key()))
+                .isFalse();
 
         fill(recordStore, liar, SMALL_SHELF / 2, LEASE_SET);
         assertThat(shareHeld(recordStore, late))
@@ -66,7 +69,24 @@ class JunkTest {
                 .isBetween(0.25, 0.5);
         assertThat(shareHeld(recordStore, early)).isEqualTo(1);
         assertThat(recordStore.all()).hasSize(SMALL_SHELF);
-        assertThat(recordStore.isOverrun()).isTrue();
+        assertThat(late)
+                .allMatch(record -> recordStore.mayHaveHad(record.freshness().key()));
+    }
+
+    @Test
+    void junkCannotMakeAFloodfillSureThatALapsedKeyIsGone() throws Malformed {
+        var network = new VirtualNetwork(0, 0);
+        var liar = new LyingFloodfill(network, network.newSubnet());
+        var recordStore = new LeaseRecordStore(liar.env, 2);
+        BlindedKey lapsed =
+                fill(recordStore, liar, 1, LEASE_SET).getFirst().freshness().key();
+        for (int minute = 1; minute < 10; minute++) {
+            network.run(60_000);
+            fill(recordStore, liar, 3, LEASE_SET);
+            assertThat(recordStore.mayHaveHad(lapsed)).isTrue();
+        }
+        network.run(Replication.DOUBT_MILLIS);
+        assertThat(recordStore.mayHaveHad(lapsed)).isFalse();
     }
 
     /** Promise 3 needs no memory of the newer record: the older one's proof has run out. */
@@ -86,7 +106,7 @@ class JunkTest {
         assertThat(recordStore.put(newer)).isEqualTo(NetDbReply.Status.STORED);
         fill(recordStore, liar, 1, LEASE_SET);
         assertThat(recordStore.put(older)).isEqualTo(NetDbReply.Status.UNSURE);
-        assertThat(recordStore.hasHad(newer.freshness().key())).isFalse();
+        assertThat(recordStore.held(newer.freshness().recordKey())).isNull();
     }
 
     private static List<LeaseRecord> fill(LeaseRecordStore recordStore, LyingFloodfill liar, int count, int size)
@@ -101,7 +121,7 @@ class JunkTest {
 
     private static double shareHeld(LeaseRecordStore recordStore, List<LeaseRecord> records) {
         long held = records.stream()
-                .filter(record -> recordStore.hasHad(record.freshness().key()))
+                .filter(record -> recordStore.held(record.freshness().recordKey()) != null)
                 .count();
         return (double) held / records.size();
     }
