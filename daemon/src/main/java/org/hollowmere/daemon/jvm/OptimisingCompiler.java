@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.NoSuchElementException;
 import org.hollowmere.node.RouterLoop;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -29,7 +30,8 @@ public final class OptimisingCompiler {
     /** Most of the compiling is over by then. */
     private static final long TURN_MILLIS = 20_000;
 
-    private static volatile boolean held;
+    /** Null unless the compiler is held back. It is not opened again, since an upgrade may have moved the JVM's files. */
+    private static volatile @Nullable HotSpot held;
 
     private OptimisingCompiler() {}
 
@@ -40,8 +42,9 @@ public final class OptimisingCompiler {
             var jvm = new HotSpot();
             YoungGeneration.followTheOld(jvm);
             ByteBuffer level = jvm.flag(LEVEL);
-            held = level.getLong(0) == BOTH && !Boolean.getBoolean("hollowmere.compiler.atOnce");
-            if (held) level.putLong(0, QUICK_ONLY);
+            if (level.getLong(0) != BOTH || Boolean.getBoolean("hollowmere.compiler.atOnce")) return;
+            level.putLong(0, QUICK_ONLY);
+            held = jvm;
         } catch (NoSuchElementException _) {
             // Not the HotSpot that we know.
         }
@@ -56,7 +59,7 @@ public final class OptimisingCompiler {
         var load = new LoadDetector(LoadDetector::threadCpuMillis);
         loop.watchCoreUse(use -> {
             if (loop.servesACrowd()) release();
-            if (!held || !load.isBusyAfter(use.busyPercent())) return;
+            if (held == null || !load.isBusyAfter(use.busyPercent())) return;
             MachineLock.tryTake(SHARED_FILE).ifPresent(turn -> {
                 loop.after(TURN_MILLIS, turn::close);
                 release();
@@ -69,15 +72,23 @@ public final class OptimisingCompiler {
      * {@code AlwaysRecordEvolDependencies}, the first class that is reloaded makes HotSpot discard all compiled code.
      */
     static void release() {
-        if (!held) return;
-        held = false;
-        var jvm = new HotSpot();
-        jvm.flag("InlineSmallCode").putLong(0, INLINE_CODE_BYTES);
-        jvm.flag("FreqInlineSize").putLong(0, INLINE_BYTECODES);
-        jvm.flag(LEVEL).putLong(0, BOTH);
-        YoungGeneration.enlargeToLimit(jvm);
+        HotSpot jvm = held;
+        if (jvm == null) return;
+        held = null;
         var log = LoggerFactory.getLogger("router");
-        if (Jvmti.retransform(jvm, "java/lang/Void")) log.debug("Busy, so the optimising compiler is on");
+        if (turnOn(jvm)) log.debug("Busy, so the optimising compiler is on");
         else log.warn("This JVM cannot turn its optimising compiler on, so the router will be slower under load.");
+    }
+
+    private static boolean turnOn(HotSpot jvm) {
+        try {
+            jvm.flag(LEVEL).putLong(0, BOTH);
+            jvm.flag("InlineSmallCode").putLong(0, INLINE_CODE_BYTES);
+            jvm.flag("FreqInlineSize").putLong(0, INLINE_BYTECODES);
+            YoungGeneration.enlargeToLimit(jvm);
+            return Jvmti.retransform(jvm, "java/lang/Void");
+        } catch (NoSuchElementException _) {
+            return false;
+        }
     }
 }

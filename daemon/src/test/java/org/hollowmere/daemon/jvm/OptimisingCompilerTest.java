@@ -22,6 +22,7 @@ class OptimisingCompilerTest {
             for (int i = 0; i < 100_000; i++) hot(i);
             NativeFunction clock = NativeFunction.inLibc("clock");
             for (int i = Integer.getInteger("looks", 0); i > 0; i--) clock.call(0, 0, 0);
+            if (Boolean.getBoolean("moved")) System.setProperty("java.home", "/no/such/folder");
             System.out.println("released");
             OptimisingCompiler.release();
             for (int i = 0; i < 100_000; i++) hot(i);
@@ -42,6 +43,11 @@ class OptimisingCompilerTest {
     @Test
     void alsoAfterManyOtherNativeCalls() throws Exception {
         assertThat(levelsWith("-Dlooks=124")).containsExactly("1", "released", "4");
+    }
+
+    @Test
+    void alsoAfterAnUpgradeHasMovedItsJava() throws Exception {
+        assertThat(levelsWith("-Dmoved=true")).containsExactly("1", "released", "4");
     }
 
     @Test
