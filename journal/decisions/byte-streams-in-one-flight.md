@@ -34,7 +34,7 @@ A few such datagrams are enough: all later messages wait behind them, the window
 
 1. **While a first flight is under way to a broadband lease, the peer's allowance is the flight's 1.25 MiB.** A narrow peer still gets 256 KiB.
 2. **A connection whose peer has finished gives its unused credit back.**
-3. **A connection gets opening credit when it first has read 32 KiB**, of a sixteenth of the memory for windows: 1 MiB, or 256 KiB at a hidden site.
+3. **A connection gets opening credit when it first has read 32 KiB**, of a sixteenth of the memory for windows: 1 MiB, or 256 KiB at a hidden site. **This was [taken back](../bugs/opening-credit-shows-other-uploads.md),** so the figures for SAM below no longer hold.
 4. **A stream that brings a transfer has a replay window of 32,768**, which is more than it can have in flight. The 3.2 kB count in its weight, and it gives them back when it is shrunk.
 
 | simulated, in messages of 16 KiB | without | with |

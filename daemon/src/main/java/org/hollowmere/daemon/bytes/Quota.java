@@ -85,11 +85,6 @@ final class Quota {
         return Math.max(0, maxWidening / 4 - widening) / 3;
     }
 
-    /** It is granted in full until most of the memory is in use, so that it shows a caller nothing of a few other uploads. */
-    int openingOnceBusy() {
-        return maxWidening / 16;
-    }
-
     /** Counts bytes held in initial windows. These are overcommitted, since a reader that keeps up holds nothing. */
     void hold(int change) {
         heldInFirstWindows += change;

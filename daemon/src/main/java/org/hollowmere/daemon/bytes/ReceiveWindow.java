@@ -19,7 +19,10 @@ final class ReceiveWindow {
     /** Credit that is held back cannot be in flight. */
     private static final int MOST_HELD_BACK = 256 << 10;
 
-    /** The window grows by this many bytes for each one read recently, to stay above the congestion window. */
+    /**
+     * The window grows by this many bytes for each one read recently, to stay above the congestion window. A caller gets no other
+     * credit, or it could cheaply use up the quota, and then see other uploads in what is left.
+     */
     private static final int GROWTH = 3;
 
     private static final long RECENT_HALF_LIFE_MILLIS = 4_000;
@@ -42,7 +45,6 @@ final class ReceiveWindow {
     /** What is left of the opening credit. */
     private int opening;
 
-    private boolean wasBusy;
     private int readSinceGrant;
     private long readRecently;
     private long halvedAt;
@@ -99,7 +101,7 @@ final class ReceiveWindow {
 
     /** The credit to put in a message that is being sent. */
     int grant() {
-        int wanted = (int) Math.min(WIDEST - FIRST, opening + (isBusy() ? GROWTH * readRecently : 0));
+        int wanted = Math.max(opening, isBusy() ? (int) Math.min(WIDEST - FIRST, GROWTH * readRecently) : 0);
         widening = quota.widen(widening, Math.max(wanted, unread + peerCredit + assuredCredit() - FIRST));
         int credit = (FIRST + widening - unread - peerCredit) / ByteFrame.CREDIT_UNIT * ByteFrame.CREDIT_UNIT;
         peerCredit += credit;
@@ -134,8 +136,7 @@ final class ReceiveWindow {
         halvedAt += halvings * RECENT_HALF_LIFE_MILLIS;
         readRecently = (readRecently >> Math.min(halvings, Long.SIZE - 1)) + bytes;
         readSinceGrant += bytes;
-        opening = Math.max(opening - bytes, isBusy() && !wasBusy ? quota.openingOnceBusy() : 0);
-        wasBusy |= isBusy();
+        if (!isBusy()) opening = Math.max(0, opening - bytes);
     }
 
     private boolean isBusy() {

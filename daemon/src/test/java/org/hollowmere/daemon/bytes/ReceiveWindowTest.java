@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.List;
 import org.hollowmere.core.stream.memory.StreamPartitions;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.LocalMemory;
@@ -93,13 +94,22 @@ class ReceiveWindowTest {
         assertThat(quota.roomForIdleCredit()).isEqualTo(room);
     }
 
-    @Test
-    void anUploadHasCreditForAMebibyteInItsSecondRoundTrip() throws Exception {
-        var window = new ReceiveWindow(quota, reactor);
-        pass(window, ReceiveWindow.FIRST / 2);
+    @ParameterizedTest
+    @ValueSource(ints = {32 << 10, 64 << 10, 256 << 10, 3 << 20})
+    void aCallerReservesAtMostThreeTimesWhatItUploadsHoweverItSplitsThat(int bytesOnEach) throws Exception {
+        assertThat(creditsOfACaller(quota, 3 << 20, bytesOnEach))
+                .allMatch(credit -> credit <= ReceiveWindow.FIRST + 3 * bytesOnEach);
+    }
 
-        assertThat(window.isGrantDue()).isTrue();
-        assertThat(window.grant()).isGreaterThanOrEqualTo(ReceiveWindow.OPENING);
+    @ParameterizedTest
+    @ValueSource(ints = {32 << 10, 64 << 10, 256 << 10, 3 << 20})
+    void soThreeMebibytesDoNotShowItAnotherUpload(int bytesOnEach) throws Exception {
+        Quota inUse = router.forDestination(Integer.MAX_VALUE);
+        inUse.widen(0, 1 << 20);
+        Quota idle = Quota.forRouter(Integer.MAX_VALUE, Long.MAX_VALUE).forDestination(Integer.MAX_VALUE);
+
+        assertThat(creditsOfACaller(inUse, 3 << 20, bytesOnEach))
+                .isEqualTo(creditsOfACaller(idle, 3 << 20, bytesOnEach));
     }
 
     @Test
@@ -150,6 +160,21 @@ class ReceiveWindowTest {
         assertThat(quota.isOverbooked()).isTrue();
         last.discard();
         assertThat(quota.isOverbooked()).isFalse();
+    }
+
+    /** What each of its connections has left, after it has uploaded so much over them. */
+    private List<Integer> creditsOfACaller(Quota site, int bytes, int bytesOnEach) throws Exception {
+        var credits = new ArrayList<Integer>();
+        for (int i = 0; i < bytes / bytesOnEach; i++) {
+            var window = new ReceiveWindow(site, reactor);
+            int credit = ReceiveWindow.FIRST;
+            for (int sent = 0; sent < bytesOnEach; sent += ReceiveWindow.FIRST / 2) {
+                pass(window, ReceiveWindow.FIRST / 2);
+                credit += window.grant() - ReceiveWindow.FIRST / 2;
+            }
+            credits.add(credit);
+        }
+        return credits;
     }
 
     /** The credit that a peer who always uses all of it ends up with. */
