@@ -164,7 +164,7 @@ public final class TunnelRpcClient {
         return tunnels.outbound().stream().allMatch(Tunnel.Outbound::isJammed);
     }
 
-    /** Whether a lookup may send a request now: some tunnel's window for lookups has room. */
+    /** Whether a lookup may send a request now: some tunnel's window for lookups has room, and it starves no stream. */
     boolean mayLookUp() {
         return tunnels.outbound().isEmpty() || tunnels.outbound().stream().anyMatch(TunnelRpcClient::hasRoomForLookup);
     }
@@ -185,7 +185,7 @@ public final class TunnelRpcClient {
     }
 
     private static boolean hasRoomForLookup(Tunnel.Outbound tunnel) {
-        return tunnel.window(Lane.LOOKUPS).hasRoom();
+        return tunnel.window(Lane.LOOKUPS).hasRoom() && !tunnel.isRoomOverdue();
     }
 
     /** Whether it lately timed out, or is a card. */

@@ -64,6 +64,11 @@ public interface Tunnel {
         /** Whether its queue is so long that even datagrams which ignore {@link #hasRoom} should not be sent. */
         boolean isJammed();
 
+        /** Whether a sender has long waited for room. It would never get any if others went on adding to the queue. */
+        default boolean isRoomOverdue() {
+            return false;
+        }
+
         /** For what the sender expects to be acknowledged. The tunnel shrinks it, and the sender charges it and keeps to it. */
         CongestionWindow window(Lane lane);
 
