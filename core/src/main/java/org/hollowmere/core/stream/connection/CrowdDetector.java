@@ -14,10 +14,12 @@ final class CrowdDetector {
     /** A stream that carries one message is soon closed, so those that were opened in about this time count too. */
     private static final long OPENED_SPAN_MILLIS = 5_000;
 
+    private static final long PEAK_SPAN_MILLIS = 30_000;
     private static final long SPAN_MILLIS = 1_000;
 
     private final Timers timers;
     private final RateMeter opened = new RateMeter(OPENED_SPAN_MILLIS);
+    private final RateMeter openedPeak = new RateMeter(PEAK_SPAN_MILLIS);
     private final RateMeter allBytes = new RateMeter(SPAN_MILLIS);
     private final RateMeter crowdBytes = new RateMeter(SPAN_MILLIS);
     private int open;
@@ -30,6 +32,7 @@ final class CrowdDetector {
     /** A peer has opened a stream, with a session init of about so many bytes. */
     void onOpened(int bytes) {
         opened.add(1, timers.now());
+        openedPeak.raiseTo(opened.perSecond(timers.now()), timers.now());
         count(1);
         onCrowdBytes(bytes);
     }
@@ -45,6 +48,11 @@ final class CrowdDetector {
     /** So many of those have turned out to be a crowd's. */
     void onCrowdBytes(int bytes) {
         if (many) crowdBytes.add(bytes, timers.now());
+    }
+
+    /** The recent peak. */
+    double openedPerSecond() {
+        return openedPeak.perSecond(timers.now());
     }
 
     boolean hasManyStreams() {

@@ -14,7 +14,7 @@ final class CrowdShare {
     /** The share halves with each further one. */
     private static final double HALVING_MILLIS = 700;
 
-    // It rises by no more than either at a review, since all who were barred would come at once.
+    // All who were barred may come at once. Unless there is room for them, it rises by at most either at a review.
     private static final double MOST_STEP = 30;
     private static final double MOST_GROWTH = 0.6;
 
@@ -26,13 +26,14 @@ final class CrowdShare {
     private boolean closed;
 
     /** No honest backlog outlasts its messages, so a queue that does cannot keep the address closed. */
-    int review(long grantWaitMillis, long queueMillis, long now) {
+    int review(long grantWaitMillis, long queueMillis, boolean hasRoomForAll, long now) {
         if (queueMillis >= CLOSED_FROM_MILLIS) backlogSince = Math.min(backlogSince, now);
         else if (queueMillis < CLOSED_FROM_MILLIS / 2) backlogSince = Timers.NEVER;
         closed = backlogSince != Timers.NEVER && now - backlogSince < OutcomeDeadline.HAND_OVER_WITHIN_MILLIS;
         long waitMillis = grantWaitMillis + 2 * queueMillis;
         double aim = PreKey.FULL_SHARE * StrictMath.pow(2, -Math.max(0, waitMillis - HARMLESS_MILLIS) / HALVING_MILLIS);
-        share = Math.clamp(aim, PreKey.MIN_SHARE, share + Math.min(MOST_STEP, MOST_GROWTH * share));
+        double most = hasRoomForAll ? PreKey.FULL_SHARE : share + Math.min(MOST_STEP, MOST_GROWTH * share);
+        share = Math.clamp(aim, PreKey.MIN_SHARE, most);
         return closed ? PreKey.CLOSED : (int) share;
     }
 
