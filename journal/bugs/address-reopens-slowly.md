@@ -21,11 +21,12 @@ A thread that stays slow never shows it. A crowd that has doubled cancels it, an
 
 | simulated, one run each | refused with `peer_full`: before | after | 99% of those were offered by: before | after |
 | --- | --- | --- | --- | --- |
-| `hot-cut`: the thread stalls from 21 to 31 s | 7,373 | 3,824 | 45.9 s | 39.3 s |
+| `hot-cut`: the thread stalls from 21 to 31 s | 7,373 | 3,818 | 45.9 s | 39.4 s |
 | no cut, and a thread that is 80% busy, seed 2 | 10,045 | 6,168 | 46.1 s | 40.3 s |
 | the same, without the change to the grants | | 6,277 | | 40.3 s |
 
 At 2, 5 and 10 times the capacity of `hot-overload`, on seeds 851, 856 and 853, every count is the same as before, since the rule never applies.
+When new conversations became six times as many for 40 s, 3,982 of 216,000 messages were refused and 118 timed out before, and 3,393 and 160 after.
 
 **What is left.** Newcomers are refused during the stall, and until the streams that waited have been served, which takes 3 to 5 s more. One that is barred reads the share only once more, so it can fail up to 5 s after the address has opened.
 The stall itself comes from the builds that follow a cut, on machines that many routers share.
