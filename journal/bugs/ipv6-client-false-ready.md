@@ -1,6 +1,7 @@
 # A client with only IPv6 was ready, and could not send
 
-Status: fixed
+    Status: fixed
+    Test: NoRouteTest, Ipv6IT
 
 **What happened.** A router is listed at one address. Relays that have both kinds, and joined by IPv4, are listed by IPv4, but answer a contact card that names
 their IPv6 address. A client with only IPv6 joined through such cards, learned the table and the time, and said `ready`. Every guard that it drew was an IPv4

@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: sim --explore --loads --seed 10048
+    Test: BurstsTest.alsoOnANarrowLine (expected to fail)
     Found by: the search of loads
 
 An application on 128 or 256 kbit/s writes to 12 live addresses among 1,000 or 3,000 offline ones. The line has time to look up 120 to 300 of them, and the rest get `no_capacity`. Often all 12 are among the rest.
@@ -25,3 +25,5 @@ Nothing that was accepted for a live address fails, so the five promises hold. T
 
 The margin decides the first batch, which is 96 streams. Acknowledgements confirm the line within 3 s, but by then the batch's own lookups have made queues, and the stricter rule for those applies.
 Without the margin, hundreds of new streams to live addresses would be accepted on an overestimated line, and time out. A refusal is the lesser harm, so it stays until addresses are looked up before their messages are accepted.
+
+**At bcc6e46f,** with unstated lines, no live address was accepted in 2 of 6 runs with 1,000 offline ones on 128 kbit/s, and in 4 of 6 with 3,000, on both 256 and 500 kbit/s.

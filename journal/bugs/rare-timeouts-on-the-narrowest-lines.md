@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: sim --explore --loads --seed 10682
+    Test: sim --explore --loads --seed 84031
     Found by: the search of loads
 
 Twelve of the seeds 10,001 to 13,000 fail so. Every failure is explicit.
@@ -22,3 +22,5 @@ Only 10682 was traced. One stream sent nothing for 12 s while newer ones to the 
 Long messages to 128 kbit/s still take up to 44 of their 45 s, so it stays open.
 
 At 433b07b2, one of the 60 seeds from 84000 failed, as it does at 8c850001. In 84031, three messages to live addresses among 3,000 offline ones timed out, on 500 kbit/s.
+
+It still does at bcc6e46f, and 10682 passes. No test is marked as expected to fail, since any change of the draws moves so rare a failure. Twelve runs with 300 streams to live addresses among 3,000 offline ones lost no accepted message.

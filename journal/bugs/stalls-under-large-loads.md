@@ -2,10 +2,10 @@
 
     Findings: K45
     Status: open
-    Test: OutputQueueTest, for what is cured
+    Test: DamagedFullHostTest.andIfItHasRoomForOnlyOne (expected to fail); OutputQueueTest, for what is cured
     Found by: a model reading the documents and the journal, at bac96f4a
 
-None loses anything or gives a wrong answer. None of these has a test, since each needs gigabytes or a clock. The cures in the table were weighed by reading, and none of those was built.
+None loses anything or gives a wrong answer. Only the third has a test, since the others need gigabytes or a clock. The cures in the table were weighed by reading, and none of those was built.
 
 | stall | why it stays, and what to try |
 | --- | --- |

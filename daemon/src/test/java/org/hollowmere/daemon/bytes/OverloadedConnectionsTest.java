@@ -13,6 +13,7 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.fixture.FreePorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both routers are alive, and the network has little or no room for what their applications write. */
 class OverloadedConnectionsTest {
@@ -110,7 +111,23 @@ class OverloadedConnectionsTest {
                 .allMatch(each -> each.client.ending() == CLOSED && each.client.poll() == FILE_BYTES);
     }
 
+    /** The line could carry eight of them in that time. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/long-connections-crawl-in-overload.md", withExceptions = AssertionError.class)
+    void ofTwentyLongOnesSomeFinishEarly() throws IOException {
+        int bytes = 500_000;
+        List<Connection> all = download(20, bytes, 40_000);
+
+        reactor.runFor(100_000);
+
+        assertThat(all).filteredOn(each -> each.client.poll() == bytes).hasSizeGreaterThanOrEqualTo(4);
+    }
+
     private List<Connection> download(int files, int bytesPerSecond) throws IOException {
+        return download(files, FILE_BYTES, bytesPerSecond);
+    }
+
+    private List<Connection> download(int files, int fileBytes, int bytesPerSecond) throws IOException {
         List<Connection> all = connect(port, files);
         bench.network.admitsLength = bytes -> {
             for (; messagesCounted < bench.network.messages.size(); messagesCounted++)
@@ -118,7 +135,7 @@ class OverloadedConnectionsTest {
             return bytes <= EMPTY_FRAME_BYTES || bytes <= allowedBytes;
         };
         refill(bytesPerSecond);
-        for (Connection each : all) each.service.write(new byte[FILE_BYTES]).shutOutput();
+        for (Connection each : all) each.service.write(new byte[fileBytes]).shutOutput();
         return all;
     }
 

@@ -104,6 +104,24 @@ class BurstsTest {
         assertThat(result.toDead).hasSize(3_000).allMatch(fate -> fate.reason() == Reason.NOT_FOUND);
     }
 
+    /** About every second seed has none. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/long-list-on-a-narrow-line.md", withExceptions = AssertionError.class)
+    void alsoOnANarrowLine() throws Exception {
+        for (int seed = 1; seed <= 12; seed++) {
+            run(
+                            "seed=" + seed,
+                            "events.0.streams=12",
+                            "events.0.peers=12",
+                            "events.0.dead=3000",
+                            "events.0.size=100",
+                            "network.lines.1.up_kbit=256",
+                            "network.lines.1.down_kbit=256",
+                            "network.lines.1.told=false")
+                    .assertArrived(1);
+        }
+    }
+
     @Test
     void eightSendersShareOneSlowReader() throws Exception {
         Result result = run(
