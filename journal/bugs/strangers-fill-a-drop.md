@@ -19,6 +19,7 @@
 At a mail host no honest stranger has so long a response, and a newsroom's host allows no scans. A hostile tenant delays another by one turn of 3 s, and can be revoked.
 
 `aReaderWhoHasAlwaysAcknowledgedDoesNotWaitBehindCallersWhoNeverDo` had a reader who showed no token, and gave it 4 s. Preferring such a caller cures nothing, since an attacker can acknowledge once too. `aTenantDoesNotWaitBehindStrangersWhoNeverAcknowledge` has the same strangers, and allows no wait.
+The stranger's case is back as `norDoesAStrangerWhoHasAlwaysAcknowledged`, which is expected to fail: behind 29 such callers it waits four turns. `butLaterCallersDoNotPassThatStranger` bounds that.
 
 **What stays** is the filling, by the three steps above. The sender is told `peer_full` and `not_delivered`, so no mail is lost.
 

@@ -105,6 +105,8 @@ class Group:
                 await sleep(15 * (fault == "old-disk"))
                 for victim in victims:
                     victim.kill()
+                    if seconds > 3:  # Otherwise only its router restarts, and may resume its run.
+                        victim.reboot()
                 if fault in ("wipe", "old-disk"):
                     host.replace_disk(copy if fault == "old-disk" else None)
                 await sleep(seconds * fault.startswith("kill"))

@@ -144,13 +144,14 @@ class Judge:
         ack = (stream if not label.startswith("key-") else label, seq, frozenset(meant), self.w.tick())
         self.acks.add(ack)
         is_own = under in on.asked
+        failed_calls = self.w.without_quorum[on]
         self.w.log(on.number, "acks", under, seq, "from", source.number)
         stats["acks" if source is on else "carried acks"] += 1
 
         def on_reply(reply: str) -> None:
             self.w.log(on.number, "ack", under, seq, "is", reply)
             if reply == "unfound":  # It may have taken effect, and must be sent again.
-                return None
+                return self.check(self.w.without_quorum[on] > failed_calls, "unfound though all answered", under)
             if reply != "done":
                 self.acks.remove(ack)  # It must count for nothing, now or later.
                 users = {it.stream for it in self.letters.values() if it.label == under}
@@ -167,12 +168,16 @@ class Judge:
         return on_reply
 
     def on_ack_beyond(self, on: Reader, stream: str, seq: int) -> Callable[[str], None]:
-        """It may cover whatever is stored by its reply."""
+        """It covers what its connection has been shown, and may cover whatever is stored by its reply."""
         number = self.w.tick()
         self.beyond[number] = (stream, seq, None)
         self.w.log(on.number, "acks beyond the end of", stream, seq)
+        shown = {it[2]: it[1] for it in self.showings[on] if it[3] == stream and not it[0].startswith("key-")}
 
-        def on_reply(_: str) -> None:
+        def on_reply(reply: str) -> None:
+            for mail, place in shown.items():
+                if reply == "done" and not (self.may_move(mail) and self.was_skipped(stream, place)):
+                    self.final.setdefault(mail, self.w.clock)
             settled = {it for it in self.letters if it[1] <= self.w.day - SETTLED_DAYS}
             self.beyond[number] = (stream, seq, self.w.ever_held | settled)
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import random
 from typing import Any
 
@@ -56,6 +57,7 @@ class World:
         self.file = File(self) if self.theme in ("mixed", "weeks") and rng.random() < 0.4 else None
         self.weights["file"] = 1 if self.file else 0
         self.ever_held: set[Id] = set()
+        self.without_quorum: collections.Counter[Client] = collections.Counter()
         self.weights["ack beyond"] = 0.3 * (rng.random() < 0.3)
         self.packets, self.paused, self.cuts, self.leaked, self.written = [], [], set(), [], []
         self.readers, self.closed_at, self.failed_at, self.writers, self.clients, self.keys = {}, {}, {}, [], [], []
@@ -124,6 +126,7 @@ class World:
         quorum = call.quorum() if call.answers else None
         if call.task and (quorum or not call.left):
             task, call.task = call.task, None
+            self.without_quorum[call.client] += quorum is None
             self.resume(call.client, task, quorum)
 
     def wake(self) -> None:

@@ -124,6 +124,17 @@ final class FalseDenialTest {
         assertNotDeniedAcrossACut(caller, 8, 150_000);
     }
 
+    /** The smaller side above may have no floodfill that could deny anything. */
+    @Test
+    void norOnOneThatHasAllTheKeepers() throws Refused {
+        assertNotDeniedBesideTheKeepers(List.of());
+    }
+
+    @Test
+    void norOnceThoseHaveRestarted() throws Refused {
+        assertNotDeniedBesideTheKeepers(network.keepers());
+    }
+
     @Test
     void norIsAMessageOnTheLargerSide() throws Refused {
         assertNotDeniedAcrossACut(Caller.MESSAGE, 3, 150_000);
@@ -221,6 +232,26 @@ final class FalseDenialTest {
         }
         network.run(millis);
         assertNotDenied(caller, reader, site, west::clear);
+    }
+
+    private void assertNotDeniedBesideTheKeepers(List<Machine> restarting) throws Refused {
+        network.relays.getFirst().host(keys);
+        App reader = network.relays.getLast().hostUnpublished();
+        var east = new HashSet<Endpoint>();
+        network.keepers().forEach(keeper -> east.add(keeper.endpoint));
+        network.relays.subList(6, 12).forEach(relay -> east.add(relay.endpoint));
+        for (List<Machine> machines : List.of(network.floodfills, network.relays))
+            machines.forEach(machine -> hearOnlyOwnSide(machine, east));
+        network.run(60_000);
+        for (Machine keeper : restarting) {
+            keeper.restart();
+            hearOnlyOwnSide(keeper, east);
+            network.run(20_000);
+        }
+
+        for (int minute = 0; minute < 12; minute++, network.run(60_000)) reader.visit(address);
+
+        assertThat(reader.failureReasons).hasSize(12).isSubsetOf(Reason.NO_RECORD, Reason.TIMEOUT);
     }
 
     private void assertNotDenied(Caller caller, App reader, App site, Runnable endTrouble) throws Refused {

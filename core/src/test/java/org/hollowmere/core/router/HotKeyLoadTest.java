@@ -10,15 +10,13 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Resolver;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A network that is only just large enough to have cache nodes. */
 @Tag("slow")
 class HotKeyLoadTest {
     private static final int ADDRESSES = 3;
     private static final int READERS = 36;
     private static final int ROUNDS = 30;
-
-    private final VirtualNetwork network = new VirtualNetwork(50, 12);
 
     private static final class Found implements Resolver.Answer {
         int count;
@@ -34,18 +32,40 @@ class HotKeyLoadTest {
         }
     }
 
+    /** The network is only just large enough to have cache nodes. */
     @Test
     void noKeeperServesOverTwiceItsShareOfAPopularAddress() {
+        var network = new VirtualNetwork(50, 12);
+
+        assertSpreadOver(network, network.keepers(), ADDRESSES);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/few-keepers-carry-a-hot-key.md", withExceptions = AssertionError.class)
+    void norOverTwiceAFloodfillsShare() {
+        var network = new VirtualNetwork(50, 12);
+
+        assertSpreadOver(network, network.floodfills, 1);
+    }
+
+    @Test
+    void theLoadSpreadsFurtherAmongThriceAsManyKeepers() {
+        var network = new VirtualNetwork(150, 12);
+
+        assertSpreadOver(network, network.keepers(), 1);
+    }
+
+    private static void assertSpreadOver(VirtualNetwork network, List<Machine> servers, int addresses) {
         List<App> readers = IntStream.range(0, READERS)
                 .mapToObj(i -> network.relays.get(ADDRESSES + i % 9).hostUnpublished())
                 .toList();
-        for (Machine host : network.relays.subList(0, ADDRESSES)) {
+        for (Machine host : network.relays.subList(0, addresses)) {
             App celebrity = host.host();
             network.run(5_000);
-            askAgainAndAgain(readers, celebrity); // Until the replicas push the record to every cache node.
-            long[] before = requests();
-            askAgainAndAgain(readers, celebrity);
-            long[] after = requests();
+            askAgainAndAgain(network, readers, celebrity); // Until the replicas push the record to every cache node.
+            long[] before = requests(servers);
+            askAgainAndAgain(network, readers, celebrity);
+            long[] after = requests(servers);
             LongSummaryStatistics load = IntStream.range(0, after.length)
                     .mapToLong(i -> after[i] - before[i])
                     .summaryStatistics();
@@ -53,7 +73,7 @@ class HotKeyLoadTest {
         }
     }
 
-    private void askAgainAndAgain(List<App> readers, App celebrity) {
+    private static void askAgainAndAgain(VirtualNetwork network, List<App> readers, App celebrity) {
         for (int round = 0; round < ROUNDS; round++) {
             var found = new Found();
             for (App reader : readers) {
@@ -63,8 +83,8 @@ class HotKeyLoadTest {
         }
     }
 
-    private long[] requests() {
-        return network.keepers().stream()
+    private static long[] requests(List<Machine> servers) {
+        return servers.stream()
                 .mapToLong(machine -> machine.router().status().counters().getOrDefault("floodfill_lookups", 0L))
                 .toArray();
     }

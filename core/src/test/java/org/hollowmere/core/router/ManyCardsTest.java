@@ -35,6 +35,23 @@ class ManyCardsTest {
         assertFoundOnceReady(List.of(server));
     }
 
+    @Test
+    void andWhileThatLineStaysSlow() throws Refused {
+        Machine server = newServer();
+        network.run(30_000);
+        network.uplinkDelays.put(server.endpoint, 4_200);
+        server.restart();
+        network.run(20_000);
+        App site = server.open(Seed.generate(network.random));
+        network.runUntil(site.destination()::isReady);
+
+        visitor.sendWhenThereIsRoom(visitor.connect(site), new byte[1]);
+        network.run(50_000);
+
+        assertThat(visitor.failureReasons).isEmpty();
+        assertThat(site.received).hasSize(1);
+    }
+
     private Machine newServer() {
         Machine server = network.join(network.bootstrap());
         server.becomeHiddenServer();

@@ -47,7 +47,7 @@ public final class VirtualNetwork {
     BiPredicate<Endpoint, Endpoint> hasGap = (_, _) -> false;
 
     /** What these send takes so many milliseconds longer, as behind a full modem. */
-    final Map<Endpoint, Integer> uplinkDelays = new HashMap<>();
+    public final Map<Endpoint, Integer> uplinkDelays = new HashMap<>();
 
     /** Longer packets vanish, on their way to or from these machines. */
     final Map<Endpoint, Integer> longestPackets = new HashMap<>();

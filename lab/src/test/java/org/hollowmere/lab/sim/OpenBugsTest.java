@@ -22,6 +22,13 @@ class OpenBugsTest {
     }
 
     @Test
+    void theSmallerSideOfAPartitionCallsNoOnlineAddressOffline() throws Exception {
+        Scenario chaos = Scenarios.read("chaos", "routers=60", "floodfill_share=0.25", "duration_s=200");
+
+        assertThat(explorer.run(chaos).problems()).noneMatch(problem -> problem.startsWith("absence"));
+    }
+
+    @Test
     @ExpectedToFail(value = "journal/bugs/unrenewed-address-is-not-found.md", withExceptions = AssertionError.class)
     void norDoesAnybodyAnAddressWhoseRenewalsAreLost() throws Exception {
         Explorer.Result result = explorer.run(everydayUnlisted(100, """

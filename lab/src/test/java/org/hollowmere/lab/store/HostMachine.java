@@ -48,6 +48,7 @@ final class HostMachine {
 
     boolean hasBootMemory;
     boolean isCramped;
+    boolean allowsArbiters = true;
 
     long quota = 1L << 30;
 
@@ -166,7 +167,7 @@ final class HostMachine {
     private final class Mirror extends SampleRecords {
         @Override
         public boolean allowsArbiters() {
-            return true;
+            return allowsArbiters;
         }
 
         @Override

@@ -33,6 +33,11 @@ final class RandomStory {
                 .toList();
     }
 
+    static List<Step> drawWithoutArbiters(long seed) {
+        return Stream.concat(Stream.of(new Step.ForbidArbiters()), drawWithCrampedHosts(seed).stream())
+                .toList();
+    }
+
     /** Two hosts have no room for what the third takes. In half of the stories they have confirmed records that it lacks. */
     static List<Step> drawWithCrampedHosts(long seed) {
         var steps = new ArrayList<Step>();

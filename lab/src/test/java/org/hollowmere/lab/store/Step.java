@@ -33,6 +33,9 @@ sealed interface Step {
     /** Wherever it stands, the story's machines keep a memory from one process to the next, unless they lose power. */
     record HaveBootMemory() implements Step {}
 
+    /** For the whole story, as at a newsroom's hosts. */
+    record ForbidArbiters() implements Step {}
+
     /** Until the faults end, its host has no room for records with even numbers, but takes the others. */
     record Cramp(int machine) implements Step {}
 

@@ -66,6 +66,7 @@ class StoreSearchTest {
             case "retired-twins" -> RandomStory.drawWithTwinsRetired(seed);
             case "boot-memory" -> RandomStory.drawWithBootMemory(seed);
             case "cramped" -> RandomStory.drawWithCrampedHosts(seed);
+            case "no-arbiters" -> RandomStory.drawWithoutArbiters(seed);
             default -> RandomStory.draw(seed);
         };
     }
@@ -92,6 +93,15 @@ class StoreSearchTest {
             checked.addAll(log.counts().keySet());
         }
         assertThat(checked).contains(Judge.WITH_ARBITER);
+    }
+
+    @Test
+    void norDoTheyWhereNoHostMayBeAnArbiter() throws Exception {
+        for (int i = 41; i <= 56; i++) {
+            Log log = StoryRun.run(Seeds.of(i), RandomStory.drawWithoutArbiters(Seeds.of(i)));
+            assertThat(log.findings()).as("seed " + Seeds.of(i)).isEmpty();
+            assertThat(log.counts()).isNotEmpty().doesNotContainKey(Judge.WITH_ARBITER);
+        }
     }
 
     /** Drawn stories hardly ever come to this, and without it nothing shows that two answers must name each other's runs. */

@@ -72,6 +72,7 @@ final class StoryRun {
     private final List<Client> clients = new ArrayList<>();
     private final Seed root;
     private boolean hasBootMemory;
+    private boolean allowsArbiters;
     private int records;
     private long floor = -1;
 
@@ -113,6 +114,7 @@ final class StoryRun {
     private void direct(List<Step> steps) {
         try {
             hasBootMemory = steps.contains(new Step.HaveBootMemory());
+            allowsArbiters = !steps.contains(new Step.ForbidArbiters());
             setUp();
             for (Step step : steps) {
                 if (!(step instanceof Step.Wait)) log.note("step", step);
@@ -189,7 +191,7 @@ final class StoryRun {
                 else host(machine).machine.setWallClockError(Duration.ofHours(hours));
             }
             case Step.Wait(int millis) -> await(Duration.ofMillis(millis), () -> false);
-            case Step.HaveBootMemory() -> {}
+            case Step.HaveBootMemory(), Step.ForbidArbiters() -> {}
             case Step.Cramp(int machine) -> host(machine).isCramped = true;
             case Step.Heal() -> heal();
             case Step.RetireTwins() -> retireTwins();
@@ -425,6 +427,7 @@ final class StoryRun {
     private HostMachine add(SeatKey key, List<LyingHost.Lie> lies) {
         hosts.add(new HostMachine(newMachine("host " + hosts.size()), key, lies));
         hosts.getLast().hasBootMemory = hasBootMemory;
+        hosts.getLast().allowsArbiters = allowsArbiters;
         return hosts.getLast();
     }
 

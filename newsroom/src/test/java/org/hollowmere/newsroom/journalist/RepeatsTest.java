@@ -27,12 +27,15 @@ class RepeatsTest {
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
         // The first call also loads classes and links lambdas, which allocates megabytes.
-        assertThat(Repeats.in(thread).size()).isEqualTo(thread.size());
+        var _ = Repeats.in(IntStream.range(0, 50)
+                .mapToObj(n -> tip(5_000 + n, n + 1, longest))
+                .toList());
 
         long before = threads.getCurrentThreadAllocatedBytes();
-        var _ = Repeats.in(thread);
+        int size = Repeats.in(thread).size();
         long allocated = threads.getCurrentThreadAllocatedBytes() - before;
 
+        assertThat(size).isEqualTo(thread.size());
         assertThat(allocated / thread.size()).isLessThan(2_000);
     }
 

@@ -17,6 +17,7 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A request is one byte, the number of KiB that its response is to have, less one. With 1 KiB it is held first. Callers with
@@ -124,6 +125,36 @@ class StreamServerTest {
         reader.ask(256);
 
         assertThat(reader.unacknowledged).containsExactly(256 << 10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/strangers-fill-a-drop.md", withExceptions = AssertionError.class)
+    void norDoesAStrangerWhoHasAlwaysAcknowledged() {
+        assertThat(turnsBehindCallersWhoNeverAcknowledge(29)).isLessThanOrEqualTo(1);
+    }
+
+    /** Seven such responses fit at once. */
+    @Test
+    void butLaterCallersDoNotPassThatStranger() {
+        assertThat(turnsBehindCallersWhoNeverAcknowledge(29)).isLessThanOrEqualTo(29 / 7);
+    }
+
+    /** In each turn of 4 s, as many more come. */
+    private int turnsBehindCallersWhoNeverAcknowledge(int callers) {
+        var reader = new FakeStream(address(1));
+        reader.ask(256);
+        reader.acknowledge();
+        int number = 2;
+        for (int i = 0; i < callers; i++) new FakeStream(address(number++)).ask(256);
+        reader.ask(256);
+
+        int turns = 0;
+        for (; reader.unacknowledged.isEmpty() && turns < callers; turns++) {
+            now += 4_000;
+            for (int i = 0; i < callers; i++) new FakeStream(address(number++)).ask(256);
+        }
+        assertThat(reader.unacknowledged).containsExactly(256 << 10);
+        return turns;
     }
 
     @Test

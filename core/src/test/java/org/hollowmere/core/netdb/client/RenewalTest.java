@@ -15,6 +15,7 @@ import org.hollowmere.core.tunnel.relay.EndpointHop;
 import org.hollowmere.core.tunnel.relay.RelayInstruments;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class RenewalTest {
@@ -31,6 +32,24 @@ class RenewalTest {
             if (Set.copyOf(agesOfProofs()).size() == 1) together++;
         }
         assertThat(together).isGreaterThan(55);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/short-cut-lapses-a-record.md", withExceptions = AssertionError.class)
+    void halfAreNeverMoreThanOneRoundBehind() {
+        network.run(20_000);
+
+        assertHalfStayYoungerThan(10_000);
+    }
+
+    @Test
+    void thatHoldsWhileRepliesAreLate() {
+        network.run(20_000);
+        int delay = 1_300;
+        network.uplinkDelays.put(network.relays.getFirst().endpoint, delay);
+        network.run(60_000);
+
+        assertHalfStayYoungerThan(10_000 + delay);
     }
 
     /** The endpoint answers its neighbours, so only the missing reply shows the loss. */
@@ -79,6 +98,15 @@ class RenewalTest {
         assertThat(owner.leaseSet().preKey().kemPublic()).isEqualTo(preKey);
         network.join(network.bootstrap()).hostUnpublished().tell(owner, new byte[1]);
         assertThat(owner.received).hasSize(1);
+    }
+
+    private void assertHalfStayYoungerThan(long millis) {
+        for (int second = 0; second < 60; second++) {
+            network.run(1_000);
+            assertThat(agesOfProofs())
+                    .filteredOn(age -> age < millis)
+                    .hasSizeGreaterThanOrEqualTo(Replication.REPLICAS / 2);
+        }
     }
 
     private List<Long> agesOfProofs() {
