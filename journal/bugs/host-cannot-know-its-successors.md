@@ -41,3 +41,5 @@ All of the above is about the hosts of `179b17f6`. On [the store](../decisions/n
 
 **Leases were weighed again, and not built.** Hosts that renew each other's are no help, as above. The wait of 90 s would cover only returning hosts whose successors are up. It would have to be the source's, after any fresh break, since a host that waited would miss promise 4.
 [Routers that merely restart together](restart-beside-a-dead-host.md) no longer make a break, so it would now cost that wait only after a shared power cut. It has not been tried.
+
+**Read again, by a model that wrote none of it.** The proof holds: in world B no packet with the news reaches the source or the old hosts. It does not cover successors that are up, where the wait would end the case. That remains a choice, between a minute or two of exposure after two lost hosts return, and 90 s for each source after each shared power cut.

@@ -27,3 +27,5 @@ The operator can raise the price without limit: the rate is proportional to `--m
 **Known senders are now protected**, and the verdict is about strangers. The first 1,024 senders whose keys a run takes, while the quota has room, may each overdraw the reserve by four keys a round: by default four in six minutes.
 The debt delays others, so the disk's bound grows by at most one burst (`aFloodFromManyAddressesLeavesRoomForASenderWhoWroteBeforeIt`). The list is in memory, since the file must not show who wrote.
 So a restart during a flood ends the protection, and whoever first writes after 1,024 of the attacker's addresses has none.
+
+**Read again, by a model that wrote none of it.** The verdict holds for strangers. It does not cover known senders after a restart: a list of salted hashes on the disk would protect them, but would let whoever takes the disk test who wrote. That is a choice for anonymity, and no proof.

@@ -18,4 +18,9 @@ Take a second newsroom, in which Ben was never removed. One host's disk is repla
 Its disks are the same as in the story above, the desks and the administrator are offline in both, and the source's invitation is from before. So the source gets the same bytes, and seals to Ben in both or in neither.
 
 The only party outside the hosts that a source hears from is the invitation, which names the oldest roster that may be used. So one that is made after the removal protects those who have it.
-For the others, T17 or T33 must give way in this double fault. No second reader has checked this argument.
+For the others, T17 or T33 must give way in this double fault.
+
+**A second reader, a model that wrote none of it: the argument holds only if the old disk's machine has rebooted.** The guide lets a host start from its old key on any machine, so nobody who knows of the removal need take part.
+But a machine that has not rebooted can know. If its `BootMemory` kept the roster's removals, it could write them again at its start, with no cost to T17.
+
+Nor does the argument need the source to be asked nothing. A question after a break, until the roster has a later statement, would let tips through with no help from the newsroom. Only T17's "passing warnings go" would give way. That is consent, and no cure. Neither was built or run.

@@ -21,3 +21,5 @@
 **What the product says.** Each stored message has a `stream_id`, which stays the same and which `ack` always takes. The renamed answer has `again`, and `answers`, with the label that was chosen. The ambiguous ack gets `bad_request`, with the reason. Nothing is lost, and a label that is used once is never renamed.
 
 **A second reader of this proof, a model that wrote none of it, agrees.** Holding the new answer back until the connection has had time to repeat old acks does not help, since nothing bounds when a program sends one.
+
+**Read again, for programs that acknowledge only by `stream_id`.** The proof does not bind those, but the router cannot know that a connection is one without step 4's new field. And such a program loses nothing by the renaming, since its name for the stream has not changed. So the verdict holds.

@@ -17,3 +17,5 @@ An online backup command would prevent torn copies. It is a feature, and was not
 The loss is not silent. At ca6302b1, of 100 mailboxes with a flipped bit, a zeroed sector or a stale page, 13 lost mail, and each of those had a new `unbroken_since`.
 
 **The reader is now told where.** A file's parcels name their predecessors, so the message behind a lost one has `gap`. That cannot show the loss of a stream's last parcel, or of one that an earlier release stored before its successor. `restored` still warns of those.
+
+**Read again, for torn copies.** No program can mend one afterwards, so the verdict holds. That they arise at all is not forced: it lasts as long as the only sound way to copy the file is to stop its router.

@@ -17,4 +17,7 @@ So a source with that invitation gets the same bytes from hosts that were founde
 
 **Nothing more can be told (K67).** Take a source whose tip was lost before a second founding, and one who made a phrase and has not sent anything, at a newsroom that was first founded at that same time.
 A phrase has no date, the source's program keeps nothing, and the hosts are the same in both. So both are told the same, and "your mail was lost" would be false for the second. Only the person knows when they wrote, and the founding's date lets them compare.
-The loss itself takes every copy. No second reader has checked this argument.
+The loss itself takes every copy.
+
+**A second reader, a model that wrote none of it: that holds for today's phrases, and not for every design.** The second source exists only because a phrase is drawn without asking the hosts. One that was drawn after reaching them could have a few bits of their founding's time, and a later founding would then show.
+That needs a new kind of phrase, helps no phrase that is already written down, and lets whoever finds one test which newsroom it is for. So the date is the better answer. Nothing brings the mail back.

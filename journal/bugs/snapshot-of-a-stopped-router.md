@@ -13,4 +13,12 @@ So the mailbox says the same on both. To warn on the first, it must warn after e
 
 The operator does know. Deleting `NAME.db-change-N` before the start makes the mailbox tell its reader.
 
-No second reader has checked this proof.
+**A second reader, a model that wrote none of it: the proof holds for a reboot,** and for a virtual machine that goes back with its memory. These were tried, by reading:
+
+| way out | how far it goes |
+| --- | --- |
+| A count of starts in the router's peer backup | Guards keep one for minutes, so it would show only a rollback that follows at once. Those guards may be down |
+| A TPM's counter, an EFI variable, or a virtual machine's generation id | They need root, many machines have none, and a hypervisor's snapshot takes the first two back too |
+| The file's inode and time of birth | A snapshot of the block device keeps both |
+
+Each shows some rollbacks, and none shows all. **It does not cover a snapshot on macOS or Windows with no reboot.** Their memory outlasts a process too, and `BootMemory` merely has no form for them. Routers are supported only on Linux, so that was not built.

@@ -17,6 +17,7 @@ Nothing is lost or misreported in either. A cure would change [the store's quoru
 
 The argument below missed that a machine's memory outlasts its processes. T19 is [cured for a router's restart](restart-beside-a-dead-host.md), and [open for a reboot](reboot-beside-a-dead-host.md).
 The status above is T54's: of two hosts, one that does not answer leaves one disk, and a confirmation means two.
+A model that wrote none of this agrees about T54. A liar can be silent, and the other host then looks just like an old disk beside a dead host, on whose word [nothing may be sealed](tip-sealed-on-one-hosts-word.md). `179b17f6` let mail pass only by running that risk.
 
 Tried in the model: the receipt of a host that is catching up confirms a write, and reads still wait (`seats.pml` with `-DOPEN_WRITES -DSPARES=1 -DSTARTS=2`). A read then lacks a confirmed record with no double fault.
 

@@ -25,4 +25,10 @@ T20 demands a tip in the first world, which Ben must be able to read if he is th
 | It needs a key of the two hosts, which they use once they have caught up | Honest hosts already keep the tip from him. One that is hostile, or whose disk is taken, gives up the key with it |
 | The tip is sealed to the root key, and the administrator passes it on | The root key then reads tips, and nothing arrives while it is offline |
 
-So it can end only if T20 is withdrawn. T33 already leaves this case out. No second reader has checked this argument.
+So it can end only if T20 is withdrawn. T33 already leaves this case out.
+
+**A second reader, a model that wrote none of it: the argument holds only in part.** The two worlds are the same if both machines have rebooted, and T20 has no limit of time. Three things escape it. None was built or run.
+
+1. *Disks that go back with no reboot.* `Checkpoint` then sees that the disk is not the one which it left, and only gives up its run. If such a host said so, and did not count for `isSeconded`, T20 would be kept, since a host that has rebooted has no such evidence.
+2. *The table's second row takes one host's key to suffice.* If Ben's part needed shares of two of the three hosts, one liar or one seized disk could not give it to him, and the tip would still outlast a lost disk. That is a new format of seal.
+3. *A disk can show when it last served.* If consent needed that to be under a day ago at both hosts, a removal would be final after a day, and not after the roster's 35. T20 would then last for a day, so this trades one row for the other.

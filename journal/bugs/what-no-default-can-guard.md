@@ -20,3 +20,5 @@ That keeps no address offline. It catches only two routers of one user.
 
 **That is built** (`SharedMachineLock`). A hidden router that starts beside a running relay warns, and the relay's next start is refused. To stop the running relay would itself point at the address that came online just then.
 Routers in different network namespaces, or bound to different addresses, count as different machines, or no test network could run without `--testnet`.
+
+**Read again, by a model that wrote none of it.** The cases of the NAT, the cards, the roster and the drop's address hold. `--max-guards` could be two options, and 30 days could be another number. Those two are choices with safe defaults, and no proofs.

@@ -16,3 +16,5 @@ With no central authority, identities cost nothing (Douceur, "The Sybil Attack")
 | Eight subnets silence a floodfill, and sixteen keep routers from starting | Smaller shares only raise those numbers, and slow each honest subnet that has many routers | Work for long answers under load |
 
 **A second model, reading it at 15300e78, agrees.** Each attacker here does only what as many honest users would do, with as many subnets or as much work. The features would raise his price, and he would still win once he paid it. The home line is a measure of bandwidth: to fill a relay he must reach it from four subnets.
+
+**Read again, by a model that wrote none of it.** The verdict holds for who wins, and says nothing of the price. One home line and eight subnets are cheap because builds and long answers need no work, which the table's features would change. They are not built.
