@@ -77,6 +77,8 @@ class SlowRoutersTest {
     @ExpectedToFail("journal/bugs/sudden-delay-times-out-messages.md")
     void norDoesALargerStepInTheirDelayFailAny() throws Refused {
         for (int millis = 2_700; millis <= 3_050; millis += 5) new SlowRoutersTest().assertAllGoAtOnceAndArrive(millis);
+        // On some seeds none of those shows it.
+        for (int millis = 1_805; millis < 2_700; millis += 5) new SlowRoutersTest().assertAllGoAtOnceAndArrive(millis);
     }
 
     private void assertAllGoAtOnceAndArrive(int delayMillis) throws Refused {
