@@ -48,4 +48,7 @@ Each seed was one run of the tests of bcc6e46f.
 | test | seeds | result |
 | --- | --- | --- |
 | `FloodTest.openings` | 0 to 200 | All passed. The worst p99 was 1.13 times the calm one, where 2 is allowed |
-SLOW
+| `SlowRoutersTest.norDoesAStepOfAboutTwoSeconds` | 0 to 27 | **12 failed.** It passes on seed 0 by its draws, and [its bug](../bugs/sudden-delay-times-out-messages.md) is not cured at those delays |
+| `norDoesALargerStepInTheirDelayFailAny`, expected to fail | the same | 27 showed the bug. It now goes on to the smaller steps, if the larger show nothing |
+| `whileMostAreFarBehind…` | the same | One failed, untraced |
+| The class's five others | the same | All passed |
