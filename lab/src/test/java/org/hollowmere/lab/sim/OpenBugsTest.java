@@ -21,6 +21,13 @@ class OpenBugsTest {
     }
 
     @Test
+    void theSmallerSideOfAPartitionCallsNoOnlineAddressOffline() throws Exception {
+        Scenario chaos = Scenarios.read("chaos", "routers=60", "floodfill_share=0.25", "duration_s=200");
+
+        assertThat(explorer.run(chaos).problems()).noneMatch(problem -> problem.startsWith("absence"));
+    }
+
+    @Test
     void nobodyDeniesAnAddressWhoseRenewalsAreLost() throws Exception {
         Explorer.Result result = explorer.run(everydayUnlisted(100, """
                 {"at_s": 0, "kind": "degrade", "who": "hot_hosts", "count": 2, "for_s": 100, "loss": 0.99}"""));
