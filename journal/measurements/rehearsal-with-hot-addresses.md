@@ -97,3 +97,10 @@ A typical calm message took 773 ms: 681 of distance, 73 at its 14 stops, and 19 
 - Addresses were still denied during the cut and after it, [which had seemed cured](../bugs/not-found-in-a-partition.md).
 
 **The gate for a run at full size is not passed.** Its machines would have 156 routers each, where these had 89.
+
+## The third
+
+At `b7e146af`, on as many machines as the second, and with the same faults and times. Since then, a busy address [reopens at once](../bugs/address-reopens-slowly.md), and floodfills [doubt an absence for ten minutes](../decisions/ten-minutes-of-doubt.md).
+
+**The question:** do those two cures hold with the full table and load, and do the promises?
+**The prediction:** no address that had published is denied. Hot addresses on sound machines refuse under a twentieth after the cut. Promises 2 and 3 hold. Some restarts with empty disks still miss 45 s near the cut, since nothing was changed for them.
