@@ -52,8 +52,11 @@ final class QueueAccount {
         return mayTake(share.signals, address.signalBytes);
     }
 
+    /** Once half of the memory is used a link may have only one, so that hints to a crowd cannot get any link evicted. */
     boolean hasRoomForHint() {
-        return signalBytes < MAX_BYTES_FOR_HINTS && share.signals.room() > address.signalBytes;
+        return (signalBytes == 0 || share.signals.isAmple())
+                && signalBytes < MAX_BYTES_FOR_HINTS
+                && share.signals.room() > address.signalBytes;
     }
 
     void charge(OutgoingFrame frame) {
