@@ -9,8 +9,18 @@
 
 [Closing the address until it has read its backlog](../decisions/closing-a-full-address.md) then took five times its capacity from 5% of what it could confirm to 85% or more, and keeps promise 5 and every tunnel at ten times.
 
-It stays open for a thread that becomes ten times too slow at once. In three simulated runs it confirmed 33 to 59% of what it could, and 0, 221 and 449 of about 145,000 messages timed out.
+It stays open for a thread that becomes ten times too slow at once. In three simulated runs it then confirmed 33 to 59% of what it could, and 0, 221 and 449 of about 145,000 messages timed out.
 At five times, 133 did in one run, whose address had only small tunnels. That case has no test.
+
+At bcc6e46f the same two seeds were worse, and why was not traced. 30 s after the onset, thousands of streams gave up together, and the thread read their ENDs in place of its backlog.
+**An END now waits while its peer is closed** (`GrantsTest.anEndWaitsUntilItHasCaughtUp`). The peer then keeps that stream until a repeat comes, 5 to 200 s later, or until its probes find it gone.
+
+| ten times, one run each | timed out: bcc6e46f | now | confirmed a second, of about 195: bcc6e46f | now | tunnels lost: bcc6e46f | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| seed 853 | 1,339 | 135 | 101 | 112 | 17 | 15 |
+| seed 855 | 2,570 | 1,079 | 67 | 97 | 6 | 6 |
+
+The checker found no promise broken. What is left is the first 16 s, in which the thread serves about 20 datagrams a second, and otherwise reads what its links' neighbours repeat.
 
 With grants alone, the real squeeze was run three times side by side, at 4e819863, on eight cores each, which reached 97% busy. Each run offered 247,825 messages. The figures of b664abbb are from earlier runs, and were not taken in turn with these.
 

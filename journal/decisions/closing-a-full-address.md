@@ -69,7 +69,7 @@ An earlier try, at the full load on those cores and without the last change, had
 - **Stepping down as a floodfill** would end its lookups for good. But it would show in everybody's table which router hosts the address. It was not built.
 - **The lag as the queue.** It says how long the socket has not been empty, which for a full thread that keeps up is for ever. At its capacity the address stopped its grants every five to ten seconds, and refused 9% of its messages. It now refuses none (seed 843).
 - **Leaving out the worst tunnels** keeps a few slow relays from closing the address, but then new work passed their backlog. That is the fifth row, and the sixth mends it.
-- **Keeping a refused stream's END from the address** (2d86b766) saved it 300 datagrams a second for 12 s. But it then granted turns to streams that had gone, and at ten times confirmed 54% in place of 64%.
+- **Keeping a refused stream's END from the address** (2d86b766) saved it 300 datagrams a second for 12 s. But it then granted turns to streams that had gone, and at ten times confirmed 54% in place of 64%. Keeping it only while the address is closed [did gain](../bugs/hot-addresses-fall-behind.md), later.
 - **Keeping small tunnels while the thread is full.** Seed 852's address had mostly small tunnels, and retired 13 at once when it got large ones. Keeping them timed out 284 messages in place of 133.
 
 ## What it costs

@@ -70,6 +70,11 @@ public final class PeerFlows {
         if (flow != null) flow.grants.onShare(share);
     }
 
+    public boolean isClosed(PeerKey peer) {
+        PeerFlow flow = find(peer);
+        return flow != null && flow.grants.isClosed();
+    }
+
     public boolean isBehind(PeerKey peer) {
         PeerFlow flow = find(peer);
         return flow != null && flow.grants.isBehind();

@@ -66,7 +66,7 @@ public final class PeerGrants {
     }
 
     /** If so, the peer is reading a backlog, and is sent nothing that it has not granted. */
-    private boolean isClosed() {
+    boolean isClosed() {
         return timers.now() < closedUntil;
     }
 
