@@ -92,6 +92,10 @@ public final class DeliveryWindow {
         return inFlight < size;
     }
 
+    public void carryAtLeast(double bytesPerSecond) {
+        size = Math.max(size, (long) (bytesPerSecond * (double) latestMillis / 1000));
+    }
+
     /** Whether little is in flight, and nothing has shown the path to be narrow. */
     public boolean isUnused() {
         return inFlight < LEAST_BYTES && size >= FIRST_BYTES && !isReported();

@@ -30,6 +30,11 @@ class BurstsTest {
             assertThat(toLive.stream().filter(fate -> fate.reason() == null).count())
                     .isGreaterThanOrEqualTo(atLeast);
         }
+
+        void assertAllThatWereAcceptedArrived(int atLeast) {
+            assertArrived(atLeast);
+            assertThat(toLive).filteredOn(Fate::wasAccepted).allMatch(fate -> fate.reason() == null);
+        }
     }
 
     @Test
@@ -90,6 +95,19 @@ class BurstsTest {
                 .assertArrived(1);
     }
 
+    /** Some senders' windows stayed tiny while the others went on accepting, and one's session init never got through. */
+    @Test
+    void twentySteadyUploadsShareOneDownlink() throws Exception {
+        twentyUploadsTo(2_900).assertAllThatWereAcceptedArrived(900);
+    }
+
+    /** Each sender then accepts twice as much before it hears of a queue, which together is 33 s of the line. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/twenty-uploads-starve-one.md", withExceptions = AssertionError.class)
+    void alsoOneThatJustCountsAsBroadband() throws Exception {
+        twentyUploadsTo(3_200).assertAllThatWereAcceptedArrived(900);
+    }
+
     @Test
     void offlineAddressesKeepNoMessageFromOnlineOnes() throws Exception {
         Result result = run(
@@ -132,6 +150,24 @@ class BurstsTest {
                 "events.0.read_ms=80");
 
         result.assertArrived(800);
+    }
+
+    private static Result twentyUploadsTo(int kbit) throws Exception {
+        return run(
+                "routers=34",
+                "warmup_s=30",
+                "duration_s=10",
+                "events.0.from=server",
+                "events.0.to=narrow",
+                "events.0.senders=20",
+                "events.0.streams=20",
+                "events.0.messages=75",
+                "events.0.size=16000",
+                "network.lines.0.share=0.85",
+                "network.lines.1.share=0.15",
+                "network.lines.1.up_kbit=" + kbit,
+                "network.lines.1.down_kbit=" + kbit,
+                "network.lines.1.delay_ms=20");
     }
 
     private static Result run(String... settings) throws Exception {

@@ -240,6 +240,8 @@ public final class Admission {
         private boolean takesTransfer(PeerFlow flow, long deadline, int messageBytes) {
             double toPeer = flow.bytesPerSecond();
             long ahead = costTo(peer);
+            // Other senders may share that queue, and their messages be later than ours.
+            if (flow.window.isReported() && flow.allowance.isBackedUp(ahead, AHEAD_MILLIS)) return false;
             return fits(unsent, toPeer, AHEAD_MILLIS)
                     && fitsBefore(deadline, transfers.inTransitTo(peer), messageBytes, toPeer)
                     && !wouldPassALateOne(flow, ahead)

@@ -67,6 +67,13 @@ final class PeerAllowance {
         return false;
     }
 
+    /** Whether a message has been on its way for some seconds, and more than so many milliseconds' worth are still to arrive. */
+    boolean isBackedUp(long ahead, long millis) {
+        return ahead >= BACKLOG_BYTES
+                && !acceptedAt.headMap(timers.now() - QUEUE_MILLIS / 2).isEmpty()
+                && ahead >= rate.within(millis, timers.now());
+    }
+
     boolean admits(long ahead, int messageBytes, int firstBytes) {
         if (ahead < BACKLOG_BYTES || ahead + messageBytes <= firstBytes) return true;
         return ahead < rate.within(QUEUE_MILLIS, timers.now())

@@ -180,6 +180,16 @@ public final class PeerFlow {
         return gateway.window;
     }
 
+    /**
+     * For a transfer that would be late otherwise. At a full peer the windows of some senders stay far smaller than those of
+     * others. These then meet a longer queue, and give way. A crowded peer says itself who may send.
+     */
+    public void carryAtLeast(double bytesPerSecond) {
+        if (!window.isReported() || grants.isCrowded()) return;
+        window.carryAtLeast(bytesPerSecond);
+        for (Gateway gateway : gateways.values()) gateway.window.carryAtLeast(bytesPerSecond / 2);
+    }
+
     /** What its gateways take from us. It is unlimited until all that are in use have reported queues, and 0 during a rest. */
     double bytesPerSecond() {
         if (timers.now() < restUntil) return 0;
