@@ -15,11 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Poller} on the JDK's selector, which it bypasses where it can. */
 final class SelectorPoller implements Poller {
     private static final int NONE = -1;
-    private static final Path PROC = Path.of("/proc");
 
     private final CoreWaitMeter coreWait = new CoreWaitMeter(CoreWaitMeter.OWN_THREAD);
-    private final RunQueueMeter runQueue = new RunQueueMeter(PROC, Runtime.getRuntime()::availableProcessors);
-    private final IdleCoresMeter idleCores = new IdleCoresMeter(PROC);
+    private final IdleCoresMeter idleCores = new IdleCoresMeter(Path.of("/proc"));
     private final Selector selector;
     private final WatchedKeys keys;
     private final Consumer<SelectionKey> serve = this::serve;
@@ -77,8 +75,7 @@ final class SelectorPoller implements Poller {
     @Override
     public void close() throws IOException {
         try (selector;
-                coreWait;
-                runQueue) {
+                coreWait) {
             selector.keys().forEach(SelectorPoller::closeChannel);
         }
     }
@@ -103,7 +100,7 @@ final class SelectorPoller implements Poller {
 
     @Override
     public CoreUse takeCoreUse() {
-        long waitPercent = runQueue.correct(coreWait.takePercent());
+        long waitPercent = coreWait.takePercent();
         return new CoreUse(waitPercent, idleCores.takePercent(waitPercent));
     }
 

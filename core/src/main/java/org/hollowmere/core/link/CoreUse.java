@@ -3,8 +3,8 @@ package org.hollowmere.core.link;
 /**
  * How contended the cores were on which a router's thread may run, over about a second.
  *
- * @param waitPercent how long threads wait for those cores, as a percentage of the time that they run. Other threads cause
- *     that, and none of the router's own work does
+ * @param waitPercent how long the thread waited for a core, as a percentage of the time that it ran. Other threads cause
+ *     that, and none of its own work does
  * @param idlePercent the share of the cores' time in which they had nothing to do, or 0 if that is not known
  * @param busyPercent the share of the time that the thread spent in its turns, whether it had a core or not
  */

@@ -6,94 +6,69 @@ import org.hollowmere.core.time.Timers;
 import org.junit.jupiter.api.Test;
 
 class FullCoresTest {
-    /** A relay's packets in a second. */
-    private static final int ORDINARY = 160;
-
     private final Timers timers = new Timers(0);
     private final FullCores cores = new FullCores(timers);
 
     @Test
     void busyCoresCauseNoRest() {
-        report(60, 250, ORDINARY);
+        report(60, 250, 100);
         assertThat(cores.restMillis()).isZero();
     }
 
     @Test
     void theRestFollowsTheWaitAndEndsAfterIt() {
-        report(60, 350, ORDINARY);
+        report(60, 350, 100);
         assertThat(cores.restMillis()).isBetween(25L, 30L);
         assertThat(cores.areOverfull()).isFalse();
 
-        report(40, 0, ORDINARY);
+        report(40, 0, 100);
         assertThat(cores.restMillis()).isZero();
     }
 
     @Test
     void whenALongRestIsNotEnoughTheRouterDoesLessAndRestsNoLonger() {
-        report(60, 100_000, ORDINARY);
+        report(60, 100_000, 100);
         assertThat(cores.restMillis()).isEqualTo(100);
         assertThat(cores.areOverfull()).isTrue();
 
-        report(16, 0, ORDINARY);
+        report(16, 0, 100);
         assertThat(cores.areOverfull()).isFalse();
     }
 
     @Test
     void itDoesLessOnlyAfterFiveBadSecondsOrALastingWaitOfOverFourTimes() {
-        report(4, 800, ORDINARY);
+        report(4, 800, 100);
         assertThat(cores.areOverfull()).isFalse();
-        report(1, 800, ORDINARY);
+        report(1, 800, 100);
         assertThat(cores.areOverfull()).isTrue();
 
-        report(60, 440, ORDINARY);
+        report(60, 440, 100);
         assertThat(cores.areOverfull()).isFalse();
-        report(60, 460, ORDINARY);
+        report(60, 460, 100);
         assertThat(cores.areOverfull()).isTrue();
     }
 
-    /** Virtual machines were held at a fifth idle, by rests that took longer than the distance did. */
     @Test
     void longWaitsCauseNoRestWhileTheCoresHaveRoom() {
-        report(60, new CoreUse(1_500, 10), ORDINARY);
-        assertThat(cores.longestMillis()).isZero();
+        report(60, new CoreUse(800, 30), 100);
+        assertThat(cores.neededMillis()).isZero();
         assertThat(cores.areOverfull()).isFalse();
     }
 
     @Test
     void theRestFadesSlowlyOnBusyCoresAndQuicklyOnceTheyHaveRoom() {
-        report(60, 800, ORDINARY);
-        report(1, new CoreUse(100, 5), ORDINARY);
+        report(60, 800, 100);
+        report(1, new CoreUse(100, 20), 100);
         assertThat(cores.restMillis()).isEqualTo(90);
-        report(4, new CoreUse(100, 30), ORDINARY);
-        assertThat(cores.restMillis()).isEqualTo(2);
-    }
-
-    @Test
-    void theRestSettlesWhereItLeavesALittleIdleTime() {
-        for (int second = 0; second < 60; second++) report(1, new CoreUse(1_500, cores.restMillis() / 2), ORDINARY);
-        assertThat(cores.restMillis() / 2).isEqualTo(8);
-    }
-
-    /** Routers that relay nothing are half of all, and their wake-ups starved the busiest. */
-    @Test
-    void aRouterWithLittleTrafficRestsLongest() {
-        report(60, 800, 20);
-        assertThat(cores.restMillis()).isEqualTo(200);
-    }
-
-    @Test
-    void fourTimesThePacketsHalveTheRest() {
-        report(120, 350, ORDINARY);
-        long ordinary = cores.restMillis();
-        report(1, 350, 4 * ORDINARY);
-        assertThat(cores.restMillis()).isPositive().isEqualTo(ordinary / 2);
+        report(4, new CoreUse(100, 30), 100);
+        assertThat(cores.restMillis()).isEqualTo(5);
     }
 
     @Test
     void aQuietRouterDoesNotRestButAllowsForThoseThatDo() {
-        report(60, 800, 5);
+        report(60, 800, 20);
         assertThat(cores.restMillis()).isZero();
-        assertThat(cores.longestMillis()).isEqualTo(200);
+        assertThat(cores.neededMillis()).isEqualTo(100);
     }
 
     @Test

@@ -75,7 +75,6 @@ class SharedCoresTest {
 
         assertThat(cores.slowdown(true)).isOne();
         assertThat(cores.slowdown(false)).isCloseTo(20.0 / (10 - 5), within(0.01));
-        assertThat(cores.runQueuePercent()).isEqualTo(100 * (25 - 10) / 10);
     }
 
     private List<JsonNode> load(String... settings) throws Exception {
