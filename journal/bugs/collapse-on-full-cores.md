@@ -78,4 +78,5 @@ Packets were then 3,490 to 4,197 a second. Only `RebuildStormTest`'s own seed wa
 **At `2f4e8818`, [40,000 real routers](../measurements/forty-thousand-again.md) did not collapse.** Without the six addresses that [fell behind](hot-addresses-fall-behind.md), 110 of 3.3 million messages failed after the loss, and the worst ten seconds had a p99 of 8.2 s.
 Half of the machines were calm again 90 s after the first loss, and the last after 170. The aim is no failure, 5 s and a minute, so this stays open.
 
-**With [the new rests](../decisions/who-rests.md),** one [storm among 1,300 real routers](../measurements/the-stops-on-crowded-machines.md#old-and-new-in-turn) failed 94 messages and had two violations, while its host withheld a ninth of the time.
+**[Storms among 1,300 real routers](../measurements/the-stops-on-crowded-machines.md#old-and-new-in-turn) on 32 cores** failed 26 to 94 messages in the three runs whose hosts withheld about a tenth of the time, and one of those was of `b664abbb`.
+On a quiet host none failed, and the worst ten seconds had 3.4 to 4.4 s. [Another rule for rests](../decisions/who-rests.md) was no better, and was taken out.

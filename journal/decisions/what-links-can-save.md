@@ -133,7 +133,7 @@ The price is the CPU that those rests saved. A router in a container whose quota
 
 ## Two hard cases that remain
 
-Both cures were [tried later](who-rests.md), and the second was built.
+Both cures were [tried later](who-rests.md), and neither stayed.
 
 **A few late routers slow every repair.** In the fourth rehearsal, which was real, Asia was cut off, and the other regions' messages had a p99 of 18 to 28 s for half a minute.
 These are builds of routers that were not cut off, in those 30 s, and their tunnels that had a hop in Asia. The first column is from a third of the history. The others are

@@ -3,6 +3,8 @@
 2027-01-10. It continues [resting on full cores](resting-on-full-cores.md) and [what links can save](what-links-can-save.md#two-hard-cases-that-remain).
 Figures are simulated with stand-in cryptography, one run each, unless marked real. [The storms](../measurements/the-stops-on-crowded-machines.md) has the real ones.
 
+**This rule is not in the tree.** It is in `bcc6e46f`, and [was taken out](#why-it-was-taken-out) by `ec2ff58a`.
+
 ## The problem
 
 On crowded machines most of a message's time at its stops was rests. They went wrong in three ways.
@@ -13,8 +15,6 @@ On crowded machines most of a message's time at its stops was rests. They went w
 - **For nothing, beside a compiler.** A thread that runs for 0.1 ms waits many times as long behind one busy thread on each core.
 
 ## The design
-
-[Links](../../docs/protocol/links.md#liveness) has the rules.
 
 1. The rest is no longer than leaves 8% of the cores idle. That replaces the halving at a quarter.
 2. Full cores are judged by the machine's run queue, and not by the thread's own wait. On 235 real routers that were all alike, the two agreed within a third in each of 36 samples.
@@ -56,6 +56,22 @@ A favoured relay now rests beside such a crowd of other programs, to no purpose.
 
 With rule 1 and the old rests, one **real** storm among 210 routers had a p99 of 21 s. That trial counted other programs' time at a low priority as idle, although they were taking it from the routers.
 So too little rest costs far more than too much. The rest still rises as fast as before once the cores have under 2% left.
+
+## Why it was taken out
+
+Its gains above are all simulated, and the simulator says nothing of rule 1. In real storms among 1,300 routers it looked worse than the release, though the hosts' withheld time confounded each pair.
+[Three pairs that differed only in the rule](../measurements/the-stops-on-crowded-machines.md#the-two-rules-alone) then had 5.05, 6.39 and 3.06 s in their worst ten seconds with it, and 3.87, 3.37 and 4.38 without.
+
+| option | |
+| --- | --- |
+| keep it | It won the one pair on an undisturbed host, and [the second rehearsal](../measurements/rehearsal-with-hot-addresses.md#the-second) had it. But its real gain is not shown, and it had the two worst runs |
+| keep it, with more than 8% idle | Its two bad peaks came in the first 20 s of the deaths, so a larger reserve may help. That would be a third rule with no real run |
+| **[the released rule](resting-on-full-cores.md)** | It has been through a run of 40,000, and its three runs were all under 5 s |
+
+**The cost** is that the three faults at the top are back. The worst in simulation is that favoured routers never rest: L had 15.5 s, against 2.7. That case was not run on real processes with either rule.
+The 8 ms turns of [a router that serves a crowd](the-busy-thread.md) are another mechanism, and stay.
+
+The wrong guess was that the new rule had caused the storms of 19 and 44 s. On a quiet host it came nowhere near those, and the release had 39 s on a bad one.
 
 ## Builds through dead hops
 

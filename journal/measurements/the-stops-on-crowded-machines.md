@@ -1,6 +1,6 @@
 # The stops on crowded machines, and storms among 1,000 and 1,300 routers
 
-2027-01-10. All **real**. It asks where [the 281 ms at a message's stops](where-the-time-goes.md#single-messages) went, and measures [the new rests](../decisions/who-rests.md).
+2027-01-10. All **real**. It asks where [the 281 ms at a message's stops](where-the-time-goes.md#single-messages) went, and measures [the new rests](../decisions/who-rests.md), which were [taken out again](#the-two-rules-alone).
 
 A *storm* is `chrt --batch 0 ./hollowmere bench scenarios/everyday.json --routers N --ramp N/8 --duration 200 --set warmup_s=50`, with
 `--set 'events=[{"at_s":60,"kind":"kill","share":0.1,"over_s":30,"back_after_s":30}]'`, on 32 quiet virtual cores of an AMD EPYC.
@@ -56,4 +56,36 @@ One pair of storms for each size, where three were wanted. `aa91408b` has the ne
 `aa91408b` then ran the seed 11402 again, alone on another such machine, whose host withheld 223 s. No message failed and no promise broke. The worst ten seconds had 4.8 s, and the slowest restart took 22.6 s, where the aim is 20.
 That machine was 76 to 84% busy before the deaths, against 61 to 71 for `b664abbb`. **Both runs of the new code are worse than the one of the old**, and whether the code or the machines made that difference is not known.
 
+Two more pairs followed, each on a machine whose host withheld much, and unevenly.
+
+| 1,300 routers: worst p99; failed; CPU withheld | `b664abbb` | with the new rests |
+| --- | --- | --- |
+| seed 11501 | 39 s; 48; 1,749 s | 30 s; 26; 1,446 s |
+| seed 11502 | 2.8 s; 0; 377 s | **19 s**; 0; 810 s |
+
+So with either rule, this storm fails messages once the host withholds about a tenth of the time. The new code's cores were fuller before the deaths, at 88% against 70 to 85%.
+
 Four storms among 235 routers on eight cores of a busy machine changed the rule in turn (`35db3776`). Their worst ten seconds were 3.2 and 2.6 s with the new rests, and 2.3 and 3.4 with the old, which shows no difference.
+
+## The two rules alone
+
+`bcc6e46f` has the new rests. `ec2ff58a` is the same with `b664abbb`'s rule. They ran in turn on one machine, the new first, with 1,300 routers and the new seeds 12101 to 12103, which is the order in each cell.
+The storm was 40 s shorter: `--duration 160`, and the deaths from 40 s. Each run sent about 145,000 messages. **None failed, and no promise broke.**
+
+| | the new rule | the released rule |
+| --- | --- | --- |
+| p99 of the worst ten seconds, s | **5.05; 6.39**; 3.06 | 3.87; 3.37; **4.38** |
+| of the worst during the returns | 3.61; 4.47; 2.86 | 3.87; 3.22; 3.71 |
+| of the whole run | 3.19; 3.54; 2.50 | 3.12; 2.73; 3.08 |
+| its median, ms | 975; 992; 878 | 981; 972; 1,017 |
+| restarts, s: the median | 10.4; 11.7; 8.3 | 12.0; 10.4; 10.8 |
+| the slowest | 14.9; 18.2; 15.0 | **20.9**; 15.8; 17.8 |
+| busy cores, about 20 s before the deaths, % | 77; 74; 72 | 69; 72; 73 |
+| in the fullest 15 s | 97; 96; 96 | 98; 97; 98 |
+| CPU that the host withheld, s | 56; 134; 6 | 21; 9; 9 |
+
+**These runs do not tell the rules apart.** The new one lost two pairs, and the host withheld more from it in both. It won the third, in which neither was short, by a third.
+Withheld time is no full excuse. In the first pair it was under 1% during the deaths, and in the second it was 8% just before them and 2 to 4% as they began. The released rule met no such host here.
+
+The 19 and 44 s above did not recur with either rule on this quiet machine. With the released rule, all three runs meet the goal of no failure and 5 s.
+`b664abbb` itself was not among them, and its two sound runs above had 2.8 and 2.9 s, on other machines. So a smaller regression from some other change is not excluded.
