@@ -104,3 +104,51 @@ At `b7e146af`, on as many machines as the second, and with the same faults and t
 
 **The question:** do those two cures hold with the full table and load, and do the promises?
 **The prediction:** no address that had published is denied. Hot addresses on sound machines refuse under a twentieth after the cut. Promises 2 and 3 hold. Some restarts with empty disks still miss 45 s near the cut, since nothing was changed for them.
+
+**It failed no message until the cut, and then broke promises 4 and 5,** for 134 core-hours. The seed was 9103. The power went from 74 to 122 s, and Asia was cut off from 204 to 265 s. No hot address lost power, and one was in Asia.
+The hosts withheld less than in the second, and no hot address was on a starved machine, so **part of the gain is luck.**
+
+| | second | third |
+| --- | --- | --- |
+| the calm machines: busy; withheld by their hosts | 54%; 9% | 50%; 7% |
+| calm, all addresses: median, p99, ms | 773, 1,876 | **698, 1,501.** The floor's are 836 and 1,555 |
+| calm: failed | 0 of 494,424 | 0 of 524,359 |
+| after the loss, until the cut: failed | 8,570 of 1.27 million | **0 of 1,273,755** |
+| the same: the worst ten seconds' p99 | 7.9 s, and then refusals | **2.2 s** |
+| from the cut on: failed | 119,993 of 1.1 million | 10,120 of 1.1 million. Nearly all were `peer_full` at hot addresses, in the first 30 s |
+| promise 1 | 1 late outcome | kept, in 4 million messages |
+| promises 2 and 3 | kept | kept, in 31 million records and 650,000 lookups |
+| promise 4 | 227 of 2,065 missed it | **106 of 2,140.** The median took 11 s, and the slowest 77 |
+| promise 5 | 3 cells | **2,683 cells,** at one router in one millisecond |
+| online addresses that were called offline | 19,231 | 0 |
+
+### Where the time went
+
+| phase | machines | half | 90% | last |
+| --- | --- | --- | --- | --- |
+| addresses ready, s from the first start, with a ramp of 160 | 72 | 166 | 168 | 171 |
+| calm: the p99 of a machine's messages, s | 72 | 1.49 | 1.68 | 1.73 |
+| the survivors' waits are calm again, s from the first loss | 65 | 0 | 50 | 50 |
+| the same, from the cut | 61 | 30 | 30 | 90 |
+
+| percent of the cores' time, until 90% had finished | forming | calm | after the loss | after the cut |
+| --- | --- | --- | --- | --- |
+| computing | 39 | 26 | 31 | 54 |
+| sending: system calls and interrupts | 14 | 17 | 21 | 25 |
+| waiting for the disk | 0.2 | 0.1 | 0.0 | 0.0 |
+| withheld by the host | 5 | 7 | 6 | 5 |
+| idle | 42 | 50 | 42 | 17 |
+
+A typical calm message took 697 ms: 619 of distance, which is its limit on those routes, 60 at its 14 stops, and 18 of all else. The slowest hundredth took 1,741: 862 of distance, 545 for the lookup, and 171 at the stops.
+
+### Why the last ones were last
+
+| what broke | where | why |
+| --- | --- | --- |
+| 106 restarts | 11, 35 and 48, the three with empty disks | All began in the cut or the 25 s before it, while those machines were 96 to 99% busy with their 82 to 96 starts, of several CPU-seconds each. Most ran under `nice`. Before that, starts with empty disks took at most 25 s. With their disks, none on the larger side took over 30 |
+| promise 5 | 60, in Asia, 22 s after the cut had ended | A gateway that was refusing 7,800 datagrams a second. [Its refusals probably cost its tunnel the link](../bugs/refusals-evict-a-tunnels-link.md), which has been mended since |
+| 10,032 refusals | the hot addresses | The cut filled the cores. From 6 to 16 s after it, the four outside Asia refused 2 to 13% of their load, where it had been 17 to 31%, and from 36 s on next to none |
+
+**The prediction** was right about the denials and the restarts. It was wrong about the refusals for half a minute, and did not foresee promise 5.
+
+**The gate for a run at full size is still not passed,** so this table stands for the main job. Nothing was changed for the restarts: a start that checks 3,840 router infos would have to cost less.
