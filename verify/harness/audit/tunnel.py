@@ -61,7 +61,7 @@ class Tunnel:
         for secret, build_key in zip(self._secrets, self._build_keys):
             key = mac(build_key, b"answer key" + answer[:16])
             body, answer = unseal(key, 1, answer[16:105]), mask(key, 2, answer[105:])
-            if body[0]:
+            if 0 < body[0] < len(ANSWERS):  # Higher codes accept, with a warning.
                 return ANSWERS[int(body[0])]
             self._hop_keys.append(mac(build_key, b"hop key" + agree(secret, body[1:33])))
         self.lease = body[33:41]

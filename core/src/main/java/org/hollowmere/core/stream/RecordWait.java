@@ -13,7 +13,7 @@ public final class RecordWait {
     private final long patienceMillis;
     private long firstLackedAt = Timers.NEVER;
     private int sureInARow;
-    private boolean lacks;
+    private int lacksInARow;
 
     /** What was not known when a person asked is not said a few seconds later, when floodfills may only have forgotten. */
     private boolean staysInDoubt;
@@ -24,24 +24,29 @@ public final class RecordWait {
     }
 
     public void onFailed(Reason reason, long now) {
-        lacks = reason.isLackOfRecord();
-        if (lacks) firstLackedAt = Math.min(firstLackedAt, now);
+        lacksInARow = reason.isLackOfRecord() ? lacksInARow + 1 : 0;
+        if (lacksRecord()) firstLackedAt = Math.min(firstLackedAt, now);
         staysInDoubt |= reason == Reason.NO_RECORD && patienceMillis != WHOLE_TIME;
         sureInARow = reason == Reason.NOT_FOUND && !staysInDoubt ? sureInARow + 1 : 0;
     }
 
     /** Whether the last lookup was answered. */
     public boolean lacksRecord() {
-        return lacks;
+        return lacksInARow > 0;
+    }
+
+    /** Whether the last two were, which is not proof. */
+    public boolean isProbablyOffline() {
+        return lacksInARow >= SURE_LOOKUPS;
     }
 
     public boolean isOver(long now) {
-        if (patienceMillis == WHOLE_TIME || !lacks) return false;
+        if (patienceMillis == WHOLE_TIME || !lacksRecord()) return false;
         return sureInARow >= SURE_LOOKUPS || (staysInDoubt && now - firstLackedAt >= patienceMillis);
     }
 
     public Reason reason() {
         if (sureInARow >= SURE_LOOKUPS) return Reason.NOT_FOUND;
-        return lacks ? Reason.NO_RECORD : Reason.TIMEOUT;
+        return lacksRecord() ? Reason.NO_RECORD : Reason.TIMEOUT;
     }
 }

@@ -87,6 +87,36 @@ class OutcomesTest {
     }
 
     @Test
+    void alsoIfFloodfillsStillDoubtThatTheyHaveGone() {
+        world.absence = Reason.NO_RECORD;
+        for (int i = 0; i < 12; i++) {
+            Stream gone = alice.app().connect(Seed.generate(world.random).address(world.crypto));
+            alice.app().sendWhenThereIsRoom(gone, 1_000_000);
+        }
+        world.run(500);
+        alice.app().sendWhenThereIsRoom(alice.app().connect(bob.address), 1_000_000);
+        world.run(15_000);
+
+        assertThat(world.ledger.letters).anyMatch(letter -> letter.delivered);
+        assertThat(world.ledger.letters)
+                .filteredOn(letter -> letter.reason != null)
+                .isNotEmpty()
+                .allSatisfy(letter -> assertFailed(letter, Outcome.NOT_DELIVERED, Reason.NO_RECORD));
+    }
+
+    @Test
+    void butUploadsToOneThatMayBeRestartingDoNotEndEachOther() {
+        world.absence = Reason.NO_RECORD;
+        var restarting = Seed.generate(world.random).address(world.crypto);
+        for (int i = 0; i < 100; i++)
+            alice.app().sendWhenThereIsRoom(alice.app().connect(restarting), 1_000_000);
+
+        world.run(15_000);
+
+        assertThat(world.ledger.letters).isNotEmpty().allMatch(letter -> letter.reason == null);
+    }
+
+    @Test
     void orAfterTwoLookupsForACallerThatGivesUpEarly() {
         Stream nowhere = alice.app().connect(Seed.generate(world.random).address(world.crypto));
         nowhere.awaitRecordOnlyFor(RestartTimers.BRIEF_PATIENCE);

@@ -203,7 +203,7 @@ final class FakeDestination implements NetworkTime, Resolver {
                     FakeDestination target = world.sites.get(wanted);
                     if (!synchronised) answer.onFailed(Reason.NOT_READY);
                     else if (world.chance(world.lookupTimeout)) answer.onFailed(Reason.TIMEOUT);
-                    else if (target == null || !target.published) answer.onFailed(Reason.NOT_FOUND);
+                    else if (target == null || !target.published) answer.onFailed(world.absence);
                     else answer.onFound(target.leaseSet(world.chance(world.staleLookup) ? PROOF_MILLIS : 0));
                 }));
     }

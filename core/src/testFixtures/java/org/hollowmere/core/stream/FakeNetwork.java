@@ -40,6 +40,10 @@ final class FakeNetwork {
     double corruption;
     double falseNack;
     double lookupTimeout;
+
+    /** What a lookup says of an address that is not published. */
+    public Reason absence = Reason.NOT_FOUND;
+
     double staleLookup;
 
     /** As if every peer had just been measured as fast, for tests of what follows a surge that was accepted. */

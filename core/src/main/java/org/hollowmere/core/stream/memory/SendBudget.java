@@ -3,6 +3,7 @@ package org.hollowmere.core.stream.memory;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.wire.MessageFrame;
@@ -61,6 +62,13 @@ public final class SendBudget {
     /** The longest that a stream has now been unable to send anything, for want of this memory. */
     public long starvedMillis() {
         return starved.isEmpty() ? 0 : timers.now() - starved.firstEntry().getValue();
+    }
+
+    /** Whether such a stream is to some other peer. */
+    public boolean starvesOthersThan(Address peer) {
+        return starved.keySet().stream()
+                .limit(MAX_PASSED_OVER)
+                .anyMatch(stream -> !stream.peer().equals(peer));
     }
 
     public void onEnded(Occupant stream) {
