@@ -15,6 +15,6 @@
 | Four hosts, and quorums of three | It works, and is another store |
 | Delete only while all three answer | A mailbox whose group has one dead host could never be deleted, nor move to another group. That is a far likelier harm |
 
-The search excuses this only on connections that began before both honest hosts were heard again. A keyed message that was shown in two copies meanwhile may go on changing between them, under one name (seed 7710117).
+The search excuses this only on connections that began before both honest hosts were heard again. A keyed message that was shown meanwhile may later be shown in another copy, under one name (seeds 7710117, and 7730014 with small bounds).
 
 The socket's page used to leave this out, and now says it.

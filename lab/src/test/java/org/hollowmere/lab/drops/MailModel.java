@@ -215,8 +215,7 @@ final class MailModel {
                     copy.text);
             if (mail.copies.stream().anyMatch(it -> hasExpired(it) || mayBeLone(it))) return;
             // Its name must be steady all the same.
-            boolean mayHaveTwoPicks =
-                    mail.showings.stream().anyMatch(it -> it.connection.mayBeMisled() && it.copy != copy);
+            boolean mayHaveTwoPicks = mail.showings.stream().anyMatch(it -> it.connection.mayBeMisled());
             for (Showing first : mail.showings) {
                 if (first.connection.mayBeMisled()) continue;
 
