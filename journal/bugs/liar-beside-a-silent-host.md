@@ -20,6 +20,7 @@
 
 The reader gets the same bytes in both. Promise 4 demands that it shows the message in the second, so it does in the first. The first world can be ruled out only by refusing the ack while B is cut off, and the reader is then shown the message again all the same.
 For a deletion, put a letter in place of the ack.
+A second reader, a model that wrote none of this, agrees. Signatures do not help, since L only denies, and nobody can prove that a record was never written.
 
 | cure | what is wrong with it |
 | --- | --- |
@@ -28,4 +29,4 @@ For a deletion, put a letter in place of the ack.
 | Delete only while all three answer | Any one host could then keep a mailbox from being deleted, or moved to another group, just by its silence. The owner of a mailbox cannot replace a host. An overlooked letter, by contrast, is there when the mailbox is opened again |
 | Keep acks on the router's disk too | It helps only a reader who stays on that disk, and hosted mail promises to need none. It would leave a record there of when mail was read |
 
-The search excuses this only on connections that began before both honest hosts were heard again. A keyed message that was shown meanwhile may later be shown in another copy, under one name (seeds 7710117, and 7730014 with small bounds).
+The search excuses this only on connections that began before both honest hosts were heard again. A keyed message that was shown meanwhile may later be shown in another copy, under one name (at b3b13e89: seeds 7710117, and 7730014 with small bounds).

@@ -20,4 +20,4 @@
 
 So the mailbox must warn of both or of neither. It warns of both, since "may have" is true and silence would not be. A mailbox with hosts is not affected by its router's power.
 
-No second reader has checked this argument.
+**A second reader, a model that wrote none of it, agrees.** It tried a guard's word on when it last heard the router, to compare with the disk's last sign of life. That is the second row again, since mail can be confirmed between two such signs, and the guards may be gone.

@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: sim --explore --loads --seed 84031
+    Test: sim --explore --loads, on thousands of seeds. No seed is known to fail today
     Found by: the search of loads
 
 Twelve of the seeds 10,001 to 13,000 fail so. Every failure is explicit.
@@ -23,4 +23,4 @@ Long messages to 128 kbit/s still take up to 44 of their 45 s, so it stays open.
 
 At 433b07b2, one of the 60 seeds from 84000 failed, as it does at 8c850001. In 84031, three messages to live addresses among 3,000 offline ones timed out, on 500 kbit/s.
 
-It still does at bcc6e46f, and 10682 passes. No test is marked as expected to fail, since any change of the draws moves so rare a failure. Twelve runs with 300 streams to live addresses among 3,000 offline ones lost no accepted message.
+That one [is mended](lookups-starve-streams.md). Since then, the 43 first seeds from 891000 that have a line of 128 kbit/s and no list all passed. That is too few to close a bug of 12 in 3,000, and leaves no case to mark as expected to fail.

@@ -10,7 +10,7 @@ By a model that wrote none of the cures, from bcc6e46f on. The lists are an audi
 | L2 | `AbsenceCheck`, for readers that are cut off | Read: it excuses them only beside a restarted floodfill, and counts that |
 | L3 | The same, for lost renewals and after a heal | Read: both are violations |
 | L4 | `FullTableTest` | Read: the old 30 s and the bound on bytes are back, in `norDoesItAskTheSameOnesAgainAndAgain` |
-| L5 | `MailModel` beside a liar | **Restored.** The excuse ends when both honest hosts are heard, and a new kind of story has a liar alone. Of 150 such stories one crashed the reader's router, which was a new bug. Of 200 usual ones, one showed [two copies under one name](../bugs/liar-beside-a-silent-host.md), which the judge now allows after a lie beside a silent host |
+| L5 | `MailModel` beside a liar | **Restored.** The excuse ends when both honest hosts are heard, and a new kind of story has a liar alone. Of 150 such stories one crashed the reader's router, which was [a new bug](../bugs/liar-slips-records-into-a-listing.md). 500 more passed. Two other stories showed [two copies under one name](../bugs/liar-beside-a-silent-host.md), which the new check then allowed, after a lie beside a silent host |
 | L6 | `BroadcastTest` | Read: it is back |
 | L7 | `StreamServerTest` | **Restored, and expected to fail,** with a passing bound beside it: [strangers delay each other](../bugs/strangers-fill-a-drop.md) |
 | L8 | `RenewalTest` | **Restored, and expected to fail:** [a short cut lapses a record](../bugs/short-cut-lapses-a-record.md). It passes while replies are late |
@@ -40,6 +40,8 @@ By a model that wrote none of the cures, from bcc6e46f on. The lists are an audi
 | `CrowdNoticeTest`'s kept tunnel | An announcement no longer keeps one, by design |
 | The newsroom's `Judge`, on the order of replies | One pair still excuses that warning for its whole thread |
 | `RandomStoriesTest` and `DropStoriesTest`, on `UNFOUND` | Such an ack may have taken effect, so either outcome is right until it is repeated |
+
+One story with small hosts and a liar, `7740085 1 full`, failed a check that was not changed. 42 s after all was acknowledged the drop still said `peer_full`, and two minutes later it took mail. That was not traced.
 
 ## Tests that passed by their draws
 
