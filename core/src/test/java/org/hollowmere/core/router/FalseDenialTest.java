@@ -13,6 +13,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.Readers;
 import org.hollowmere.core.garlic.SiteInvitation;
+import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
@@ -23,6 +24,7 @@ import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -124,6 +126,17 @@ final class FalseDenialTest {
         assertNotDeniedAcrossACut(caller, 8, 150_000);
     }
 
+    /** The smaller side above may have no floodfill that could deny anything. */
+    @Test
+    void norOnOneThatHasAllTheKeepers() throws Refused {
+        assertNotDeniedBesideTheKeepers(List.of());
+    }
+
+    @Test
+    void norOnceThoseHaveRestarted() throws Refused {
+        assertNotDeniedBesideTheKeepers(network.keepers());
+    }
+
     @Test
     void norIsAMessageOnTheLargerSide() throws Refused {
         assertNotDeniedAcrossACut(Caller.MESSAGE, 3, 150_000);
@@ -170,15 +183,27 @@ final class FalseDenialTest {
         assertNotDeniedAfterLostRenewals(caller, Duration.ofHours(24), 36_000);
     }
 
-    @Test
-    void norIsAMessageWhenTheyHaveBeenLostForLonger() throws Refused {
-        assertNotDeniedAfterLostRenewals(Caller.MESSAGE, Duration.ofHours(12), 90_000);
+    @ParameterizedTest
+    @CsvSource({"MESSAGE, 90000", "PERSON, 90000", "PERSON, 540000", "MESSAGE, 700000"})
+    void norWhenTheyHaveBeenLostForLonger(Caller caller, long millis) throws Refused {
+        assertNotDeniedAfterLostRenewals(caller, Duration.ofHours(12), millis);
     }
 
     @Test
     @ExpectedToFail(value = "journal/bugs/unrenewed-address-is-not-found.md", withExceptions = AssertionError.class)
-    void norIsAPersonWhenTheyHaveBeenLostForLonger() throws Refused {
-        assertNotDeniedAfterLostRenewals(Caller.PERSON, Duration.ofHours(12), 90_000);
+    void norIsAPersonAfterTenMinutesOfThat() throws Refused {
+        assertNotDeniedAfterLostRenewals(Caller.PERSON, Duration.ofHours(12), 700_000);
+    }
+
+    @Test
+    void butAPersonIsSoonToldOfAnAddressThatLeftOverTenMinutesAgo() throws Refused {
+        App site = network.relays.getFirst().host(keys);
+        App reader = network.relays.getLast().hostUnpublished();
+        site.destination().close();
+        network.run(Replication.DOUBT_MILLIS + 1_000);
+        reader.visit(address);
+        network.run(2_000);
+        assertThat(reader.failureReasons).containsExactly(Reason.NOT_FOUND);
     }
 
     @Test
@@ -221,6 +246,26 @@ final class FalseDenialTest {
         }
         network.run(millis);
         assertNotDenied(caller, reader, site, west::clear);
+    }
+
+    private void assertNotDeniedBesideTheKeepers(List<Machine> restarting) throws Refused {
+        network.relays.getFirst().host(keys);
+        App reader = network.relays.getLast().hostUnpublished();
+        var east = new HashSet<Endpoint>();
+        network.keepers().forEach(keeper -> east.add(keeper.endpoint));
+        network.relays.subList(6, 12).forEach(relay -> east.add(relay.endpoint));
+        for (List<Machine> machines : List.of(network.floodfills, network.relays))
+            machines.forEach(machine -> hearOnlyOwnSide(machine, east));
+        network.run(60_000);
+        for (Machine keeper : restarting) {
+            keeper.restart();
+            hearOnlyOwnSide(keeper, east);
+            network.run(20_000);
+        }
+
+        for (int minute = 0; minute < 12; minute++, network.run(60_000)) reader.visit(address);
+
+        assertThat(reader.failureReasons).hasSize(12).isSubsetOf(Reason.NO_RECORD, Reason.TIMEOUT);
     }
 
     private void assertNotDenied(Caller caller, App reader, App site, Runnable endTrouble) throws Refused {
