@@ -1,7 +1,7 @@
 # A withdrawn message was shown after the stream that withdrew it
 
     Status: fixed
-    Test: WithdrawalsTest.oneThatCameInTimeButMustWaitIsWithdrawnWithWhatItWaitsFor, aStreamThatIsMetAfterALaterOneStillWithdraws, soDoesOneWhoseFirstLetterWasErasedAsARepeat; MailSearchTest.norDoSendersThatWithdrawWhatHasFailed
+    Test: WithdrawalsTest.oneThatCameInTimeButMustWaitIsWithdrawnWithWhatItWaitsFor, aStreamThatIsMetAfterALaterOneStillWithdraws, soDoesOneThatBeginsWithARepeatOfAcknowledgedMail; MailSearchTest.norDoSendersThatWithdrawWhatHasFailed
     Found by: the mailbox's search, within 60 seeds of its first drawing a series (9600001, 9600022 and 9600052)
 
 **How it showed.** A message had failed as `unknown`, and the next stream of its [series](../decisions/series-of-streams.md) withdrew it. The reader was shown that stream, and then the message. Nothing was lost. No release had it.

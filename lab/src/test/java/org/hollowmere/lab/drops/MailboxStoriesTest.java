@@ -955,6 +955,26 @@ class MailboxStoriesTest {
         });
     }
 
+    @Test
+    void aStreamWithdrawsThoughItOnlyRepeatsAcknowledgedMail() throws Exception {
+        tell(() -> {
+            MailRouter router = opened();
+            MailRouter other = opened();
+            store(inSeries(router, 0, 0), "first", "key");
+            router.ack(router.readAll(token).shown.getFirst());
+            world.sleep(10);
+            router.leave();
+            store(inSeries(router, 2, 2), "again", "key");
+            store(streamTo(router), "later", "");
+            world.sleep(10);
+            assertThat(texts(router.readAll(token))).containsExactly("later");
+
+            store(inSeries(other, 1, 0), "failed", "");
+
+            assertThat(texts(router.readAll(token))).containsExactly("later");
+        });
+    }
+
     private MailRouter.Inflow inSeries(MailRouter router, long first, long failed) {
         MailRouter.Inflow stream = streamTo(router);
         stream.header = SeriesSender.headerOf(new Series(7, first, failed));

@@ -165,7 +165,8 @@ final class Intake {
 
         if (verdict != Verdict.SAFE) {
             broken.add(sourceOf(arrival));
-        } else if (!isRepeated) {
+        } else if (!isRepeated
+                || (message.seq() == 0 && storage.withdraws(arrival.inflow().header(), message.from()))) {
             Parcel parcel = parcelFor(arrival, newestEpoch);
             parcel.letters().add(new Parcel.Letter(message.seq(), digest, message.data()));
             deadlines.merge(parcel.position(), arrival.deadline(), (a, b) -> a.millisLeft() <= b.millisLeft() ? a : b);

@@ -3,6 +3,7 @@ package org.hollowmere.mail.box;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.mail.facts.Fact;
 import org.hollowmere.mail.facts.FactStore;
@@ -83,4 +84,9 @@ public interface MailStorage extends FactStore, AutoCloseable {
 
     @Override
     void close();
+
+    /** Whether a reader must come to a stream with that header, so that a failed message is not shown after later ones. */
+    default boolean withdraws(byte[] header, Address from) {
+        return false;
+    }
 }

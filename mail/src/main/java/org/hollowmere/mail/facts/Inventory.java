@@ -21,6 +21,9 @@ final class Inventory {
     /** The letters with keys that their senders may yet withdraw. */
     private final Table<Position> withdrawable;
 
+    /** The letters that begin a stream which withdraws others, until a reader has taken them. */
+    private final Table<Position> withdrawing;
+
     /** For each stream, where the sweeper must begin. */
     private final Table<MessageName> due;
 
@@ -50,6 +53,7 @@ final class Inventory {
         });
         erased = space.table(List::of, Table.Fields::position);
         withdrawable = space.table(List::of, Table.Fields::position);
+        withdrawing = space.table(List::of, Table.Fields::position);
         due = space.names();
         deferred = space.names();
         given = space.names();
@@ -88,11 +92,25 @@ final class Inventory {
             byLetter.remove(held);
         }
         withdrawable.remove(letter.position);
+        withdrawing.remove(letter.position);
         erased.add(letter.position);
     }
 
-    void markWithdrawable(Position letter) {
-        withdrawable.add(letter);
+    /** Of a new letter with a key. */
+    void addInSeries(StoredLetter letter, Series series) {
+        if (Withdrawals.mayCover(letter)) withdrawable.add(letter.position());
+        if (letter.first() == 0 && series.failed() > 0) withdrawing.add(letter.position());
+    }
+
+    boolean awaitsReader(Position letter) {
+        return withdrawing.has(letter);
+    }
+
+    void onTaken(StoredLetter letter) {
+        if (letter.first() > 0 || !awaitsReader(letter.position())) return;
+
+        withdrawing.remove(letter.position());
+        markDue(new MessageName(letter.stream(), 0));
     }
 
     boolean isWithdrawable(Position letter) {

@@ -102,9 +102,8 @@ public final class Ledger {
             Object label = letter.label();
             if (label != null) it.learn(Fact.Label.of(letter, label.toString(), letter.sentAt()), false);
             it.learnFromErasures(letter);
-            if (letter.messages().stream().anyMatch(part -> part.key() != null)
-                    && store.seriesOf(letter).isPresent()
-                    && Withdrawals.mayCover(letter)) it.inventory().markWithdrawable(letter.position());
+            if (letter.messages().stream().anyMatch(part -> part.key() != null))
+                store.seriesOf(letter).ifPresent(series -> it.inventory().addInSeries(letter, series));
             boolean mayBeSpent = letter.first() <= it.inventory().highestAck(letter.stream());
             for (StoredLetter.Part part : letter.messages())
                 mayBeSpent = mayBeSpent || (part.key() != null && it.doneAs(part.key(), false) != null);

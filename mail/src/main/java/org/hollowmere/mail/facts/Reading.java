@@ -207,6 +207,7 @@ public final class Reading implements AutoCloseable {
                 progress.onAbsent(letter.stream(), letter.position(), Finding.Missing.NEVER_STORED);
             if (step instanceof Step.Take take) {
                 progress.moveTo(take.place());
+                facts.inventory().onTaken(letter);
                 for (Showing it : take.showings()) showings.add(onShown(facts, it));
                 take.showings().stream()
                         .map(it -> it.name().stream())

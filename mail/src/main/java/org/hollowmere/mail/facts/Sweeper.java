@@ -333,9 +333,10 @@ public final class Sweeper {
             if (!mayFollowUnread) acks.add(new Fact.Ack.Entry(letter.stream(), letter.last(), Long.MAX_VALUE, false));
         }
 
-        /** Whether all before it is acknowledged, and no message without a key is left in it. */
+        /** Whether all before it is acknowledged, and no message without a key is left in it, nor a withdrawal. */
         boolean hasOnlyRepeatsLeft(Header letter) {
             if (letter.lastUnkeyed() >= 0) return reaches(letter, letter.lastUnkeyed(), false);
+            if (inventory.awaitsReader(letter.position())) return false;
             if (positions.contains(letter.previous())) return true;
             // One that is stored counts, whatever the floor says.
             for (Header it : inventory.letters(letter.stream(), inventory.highestAck(letter.stream()) + 1)) {

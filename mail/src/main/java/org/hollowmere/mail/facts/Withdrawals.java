@@ -49,7 +49,7 @@ final class Withdrawals {
     private void add(Facts facts, StoredLetter letter, Series series) {
         long stream = streamOf(letter, series);
         NavigableMap<Long, Long> streams = taken.computeIfAbsent(stream, _ -> new TreeMap<>());
-        // Any letter may be the first that is taken, since those with only repeats are erased unread.
+        // Any letter may be the first that is taken, since earlier ones can be acknowledged or expire.
         if (streams.put(series.first(), series.first() + letter.last()) != null || series.failed() == 0) return;
 
         Map.Entry<Long, Long> earlier = streams.lowerEntry(series.first());

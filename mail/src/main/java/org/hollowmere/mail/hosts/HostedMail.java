@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.wire.WireWriter;
@@ -235,6 +236,11 @@ public final class HostedMail implements MailStorage {
     @Override
     public Optional<Series> seriesOf(StoredLetter letter) {
         return Heading.of(letter.header(), letter.from()).series();
+    }
+
+    @Override
+    public boolean withdraws(byte[] header, Address from) {
+        return Heading.of(header, from).series().filter(it -> it.failed() > 0).isPresent();
     }
 
     @Override

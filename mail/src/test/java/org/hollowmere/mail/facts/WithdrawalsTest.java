@@ -86,8 +86,9 @@ class WithdrawalsTest {
         assertThat(run.read()).isEmpty();
     }
 
-    @Test
-    void soDoesOneWhoseFirstLetterWasErasedAsARepeat() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoesOneThatBeginsWithARepeatOfAcknowledgedMail(boolean goesOn) throws Exception {
         Sender first = stream(1, true, 0, 0);
         first.send("keyed");
         var run = new Run(hosts, NOBODY);
@@ -95,15 +96,17 @@ class WithdrawalsTest {
         run.ack(run.shown.getFirst());
         StoredLetter late = first.write(true, "failed");
         Sender second = stream(2, true, 2, 2);
-        run.ledger.meet(second.send("keyed"));
+        StoredLetter repeat = second.send("keyed");
+        run.ledger.meet(repeat);
         run.sweeper.sweep(true);
-        assertThat(hosts.erased).hasSize(2);
-        second.send("later");
+        (goesOn ? second : new Sender(hosts, 3, true)).send("later");
         assertThat(run.read()).containsExactly("later");
 
         hosts.store(late, NOBODY);
 
         assertThat(run.read()).isEmpty();
+        run.sweeper.sweep(true);
+        assertThat(hosts.erased).contains(repeat.position());
     }
 
     @Test
