@@ -149,6 +149,42 @@ class FullHostsTest {
         });
     }
 
+    /** Such an ack only passes the keyed messages before it, which are erased once all three hosts have listed their skips. */
+    @ParameterizedTest
+    @ValueSource(longs = {26, 80})
+    void oneAckOfAKeyedBacklogMakesRoomForHostsThatLackIt(long secondDisk) throws Exception {
+        tell(List.of(26L, secondDisk, 80L), () -> {
+            store(1, 500_000);
+            world.hosts.getFirst().machine.kill();
+            String label = StreamLabels.of(++streams);
+            for (int seq = 0; seq < 60; seq++) {
+                var deadline = new Deadline(Long.MAX_VALUE / 2, world.now() + 45_000, world::now);
+                var message = new StoredMessage(label, seq, SENDER, new byte[500_000]);
+                store.store(
+                        List.of(new MailStore.Arrival(message, Bytes.ascii("k" + seq), deadline)),
+                        world.now(),
+                        _ -> {});
+                if (seq == 10 && secondDisk < 80) world.hosts.get(1).machine.kill();
+            }
+            restartAllAndAwaitTwo();
+            world.sleep(120);
+            assertThat(world.hosts.getFirst().serves()).isFalse();
+            store.close();
+            open();
+            MailStore.Pass pass = store.newPass(1);
+            int shown = 0;
+            for (List<MailStore.Shown> page; !(page = pass.read(world.now())).isEmpty(); shown += page.size())
+                page.forEach(pass::onShown);
+            assertThat(shown).isEqualTo(61);
+
+            store.acknowledge(List.of(new MailStore.Ack(pass, label, 59)), world.now());
+            store.sweep(true);
+
+            world.awaitAllServing();
+            assertThat(store(1, 500_000)).isOne();
+        });
+    }
+
     @Test
     @ExpectedToFail(value = "journal/bugs/no-host-has-room-for-all.md", withExceptions = AssertionError.class)
     void orIfEachHasBeenFilledWhileItWasAlone() throws Exception {

@@ -27,7 +27,9 @@ import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.client.Found;
 import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.client.Receipts;
+import org.hollowmere.store.group.View;
 import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.protocol.Standing;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Listed;
 import org.hollowmere.store.record.RecordId;
@@ -134,12 +136,28 @@ final class HostedFacts {
     /** Returns whether it has heard all that any host has. */
     boolean listAll(boolean ofAll, FactStore.Sink sink) throws StorageFailure {
         boolean wasUpgraded = isUpgraded;
-        if (list(ofAll, sink).assurance() != Assurance.ALL) return false;
-        if (wasUpgraded || !ofAll) return wasUpgraded;
+        Quorum heard = list(ofAll, sink);
+        if (wasUpgraded) return hasEverySeat(heard);
+        if (!ofAll || heard.assurance() != Assurance.ALL) return false;
         try (var _ = starting.take()) {
             if (!isUpgraded) upgrade(false, sink);
         }
         return isUpgraded && listAll(true, sink);
+    }
+
+    /**
+     * Of a confirmed listing. The third host need not have caught up, since it could copy only what the others have listed. It may be
+     * waiting for the room that a sweep frees. It must have its seat by every host's word.
+     */
+    private static boolean hasEverySeat(Quorum heard) {
+        View newest = heard.standings().values().stream()
+                .map(Standing::view)
+                .reduce(View::merge)
+                .orElseThrow();
+        return newest.runs().stream().allMatch(run -> {
+            Standing holder = heard.standings().get(run.host());
+            return holder != null && holder.view().runs().contains(run);
+        });
     }
 
     /** Returns the hosts that it has heard to the end. */
