@@ -4,13 +4,16 @@ Written by `scripts/journal-index`.
 
 ## Open
 
-- [After a cut, a busy address refuses callers for half a minute though it has time to spare](address-reopens-slowly.md)
 - [Behind bridges, ordinary messages time out while another bridge works](bridged-messages-time-out.md)
 - [A busy mailbox with hosts takes minutes to open after a start](busy-mailbox-opens-slowly.md)
+- [Someone writes to a leaver, because a change of members never reached its recipient](change-of-members-expires-unread.md)
 - [Routers that share full cores do not recover from a large outage](collapse-on-full-cores.md)
 - [A crowd that comes all at once waits longer than it did at b664abbb, for its first 10 to 20 s](crowd-waits-for-the-compiler.md)
 - [The dead stay in a large table of floodfills for over a minute](dead-floodfills-leave-slowly.md)
+- [A dead peer with very many messages waiting costs half a core, and some fail as `peer_full`](dead-peer-costs-half-a-core.md)
+- [A failed reply, or a failed message of a program's last run, can be shown after later ones](failed-reply-is-overtaken.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
+- [Among few floodfills, a keeper serves over three times a floodfill's share of a popular address](few-keepers-carry-a-hot-key.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
 - [A floodfill whose limit leaves it no room asks its tunnels to leave](floodfill-at-its-limit-sheds-tunnels.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
@@ -18,9 +21,9 @@ Written by `scripts/journal-index`.
 - [A busy address that falls behind is kept behind by its senders' retries](hot-addresses-fall-behind.md)
 - [An idle mailbox loses its hosts if all three are replaced within a minute](idle-mailbox-never-learns-its-new-hosts.md)
 - [An idle stream now and then brings a thrifty pool's spares back](idle-stream-passes-for-a-conversation.md)
-- [A keyed message that failed as `unknown` can be shown after later ones, unless it went to a drop](keyed-message-to-an-address-is-overtaken.md)
 - [No commit has had every plan of the harness](last-check-was-partial.md)
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
+- [On a starved machine an outcome can come after its 60 s](late-outcomes-on-starved-machines.md)
 - [A lying mail host can repeat or rename mail while another is silent](liar-beside-a-silent-host.md)
 - [A backlog of over 32,768 records is fetched more than once](long-backlog-is-fetched-twice.md)
 - [Long connections crawl for minutes after a lasting overload](long-connections-crawl-in-overload.md)
@@ -30,7 +33,6 @@ Written by `scripts/journal-index`.
 - [Bursts from several senders to one narrow downlink time out](many-senders-overfill-a-narrow-line.md)
 - [With under six relays up, a tunnel's middle hop may be its recipient too](middle-hop-as-recipient.md)
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
-- [A new member of a group writes to someone who has left](newcomer-writes-to-a-leaver.md)
 - [A group stays closed if no host has room for what the others have](no-host-has-room-for-all.md)
 - [An address on the other side of a long partition is `not_found`](not-found-in-a-partition.md)
 - [Hosts that b664abbb has filled with short keyed mail lack the room to read it](old-short-mail-cannot-all-be-read.md)
@@ -39,13 +41,14 @@ Written by `scripts/journal-index`.
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A burst on a very narrow line can still lose an accepted message to its deadline](rare-timeouts-on-the-narrowest-lines.md)
 - [While one host is down, another's reboot closes the group](reboot-beside-a-dead-host.md)
-- [After an accepted loss, a renewal lost to an expired roster](renewal-loses-to-an-expired-roster.md)
 - [Machines that return with many routers are full, and some restarts miss 45 s](returning-machines-stay-full.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
 - [A router whose round trips take over 5 s is not back within 45 s of a restart](round-trips-over-five-seconds.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
+- [A cut of under 14 s can leave an address with no fresh record](short-cut-lapses-a-record.md)
 - [Under six floods at once, a router fails an honest user's messages and counts dropped cells](siege-fails-the-honest-user.md)
+- [`status` names a line that drops long packets only after a message has failed](small-mtu-shows-only-in-use.md)
 - [Whoever knows a `.b32.i2p` name can make its lookups time out](squatted-name-leads-nowhere.md)
 - [A large database or very many streams cause stalls](stalls-under-large-loads.md)
 - [Beside relays that are starved of CPU, builds time out, and one of those relays refuses none](starved-relay-answers-builds-late.md)
@@ -53,9 +56,11 @@ Written by `scripts/journal-index`.
 - [In a surge of newcomers, more than one ordinary message in a hundred fails](surge-fails-ordinary-messages.md)
 - [A source whose cards may all be far ends has no safe way](three-cards-can-leave-no-way.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
+- [Of twenty uploads to one address, some get almost nothing and time out](twenty-uploads-starve-one.md)
 - [A router keeps about 29 tunnels, where the aim is 8 to 16](twice-the-tunnels.md)
+- [In an outage, a router with two usable guards often puts every tunnel on one](two-guards-become-one.md)
 - [Two hosts with old disks can have a tip sealed to a journalist who has left](two-old-disks-name-a-removed-journalist.md)
-- [Two routers that draw the same ballot can show different copies of a keyed message](two-runs-draw-one-ballot.md)
+- [A server on a Unix socket takes a broken connection for a finished one](unix-server-sees-no-reset.md)
 - [An address whose renewals are lost in an overload is called offline](unrenewed-address-is-not-found.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
@@ -70,6 +75,7 @@ Written by `scripts/journal-index`.
 - [A mailbox with one copy loses its mail with its disk](one-copy-is-lost-with-its-disk.md)
 - [A paused virtual machine kept a wrong time for minutes](paused-machine-keeps-wrong-time.md)
 - [Readers can be warned of a loss that did not happen](power-cut-counts-as-a-break.md)
+- [After a power cut, a one-copy mailbox warns that it may have lost mail](power-cut-passes-for-a-snapshot.md)
 - [Unacknowledged answers on a label that is used again come back under another](reused-label-is-renamed.md)
 - [Salvaging a mailbox with one copy can leave a gap](salvage-leaves-a-gap.md)
 - [A source's card or guard can match times with a host or a floodfill](second-machine-matches-times.md)
@@ -77,7 +83,6 @@ Written by `scripts/journal-index`.
 - [After a double fault, a superseded machine can split the group without a warning](split-group-gives-no-warning.md)
 - [The replicated store gave up two things that 179b17f6 kept](store-gave-up-two-claims.md)
 - [Strangers who pay can fill their part of a drop](strangers-fill-a-drop.md)
-- [In an outage, a router with two usable guards often puts every tunnel on one](two-guards-become-one.md)
 - [Some advice has no default that could replace it](what-no-default-can-guard.md)
 - [Whoever has most work or most subnets wins a flood](whoever-pays-most-wins-a-flood.md)
 
@@ -86,6 +91,7 @@ Written by `scripts/journal-index`.
 - [An `ack` beyond a stream's end left stored mail that it was said to cover](ack-beyond-the-end-leaves-stored-mail.md)
 - [Lasting congestion times out long messages, and keeps new streams out](congestion-shuts-some-messages-out.md)
 - [A source who deletes a reply erases it for colleagues who have not fetched it](deleted-reply-lost-to-colleagues.md)
+- [With another network's file in its data directory, a router refuses the right one](kept-network-file-wins.md)
 - [`listen` with blocked output finishes printing a message after its deadline](listen-prints-late.md)
 - [A very long pipeline to a slow reader is refused sooner](long-burst-is-now-refused.md)
 - [An overloaded sender uses under three quarters of very narrow gateways](narrow-gateways-are-underused.md)
@@ -97,6 +103,7 @@ Written by `scripts/journal-index`.
 - [`publish --abandon` dropped a healthy host before its mail was copied](abandon-drops-live-host.md)
 - [`publish --abandon` dropped two running hosts at once, with a tip that they had just confirmed](abandon-drops-two-live-hosts.md)
 - [Uploads that a browser had left shut the SOCKS proxy for hours](abandoned-uploads-fill-the-proxy.md)
+- [A name with other accents than its author's field had was not found](accents-still-hide-a-name.md)
 - [After an accepted loss, a revoked token worked again](accept-loss-forgets-revocation.md)
 - [A loss was accepted without the third host, which then erased the last copy of a tip](accept-loss-forgets-the-third-host.md)
 - [A stranger could make a relay drop, delay or ignore what it had accepted](accepted-cells-dropped.md)
@@ -117,6 +124,7 @@ Written by `scripts/journal-index`.
 - [A mail file can keep an acknowledged message's text in its resend](acked-text-stays-in-the-file.md)
 - [After an interrupted move, an acknowledged message's resend was shown with no data](acked-tip-comes-again-empty.md)
 - [On a full disk, a mailbox's acks held up all mail for minutes](acks-on-a-full-disk.md)
+- [After a cut, a busy address refuses callers for half a minute though it has time to spare](address-reopens-slowly.md)
 - [`adopt` doubted a host that the very next roster had added](adopt-doubts-a-good-host.md)
 - [`adopt` said nothing when it kept a removed host, or left out an added one](adopt-drops-hosts.md)
 - [`adopt` drops a spare's new host or retention that stayed unpublished for years](adopt-drops-long-unpublished-changes.md)
@@ -235,6 +243,7 @@ Written by `scripts/journal-index`.
 - [Text behind a picture leaves without a question](covered-text-is-not-found.md)
 - [Short messages overdrew a reader's credit by far more than 2 MiB](credit-overrun-by-short-messages.md)
 - [A cropped picture in an OpenDocument file showed another piece after cleaning](cropped-picture-moves.md)
+- [A router whose Java had been moved exited at its first crowd](crowd-kills-a-router-whose-java-was-moved.md)
 - [In a surge, the crowd's own long messages timed out and were not refused](crowd-transfers-time-out.md)
 - [A host that heard of a removal just after a tip's date had the other erase it too](cut-off-host-erases-a-waiting-tip.md)
 - [A cell's unseen line passed if its letters were large](cut-off-line-is-missed.md)
@@ -327,6 +336,7 @@ Written by `scripts/journal-index`.
 - [The embedding guide's program took an answer for a failure](embedded-example-takes-an-answer-for-a-failure.md)
 - [Hosts whose mail has all been read refuse new mail for good](emptied-hosts-stay-full.md)
 - [A file that long mail has once grown has no room for its index](emptied-mailbox-has-no-room-for-its-index.md)
+- [A group with arbiters closed for good when one of them lost its disk](empty-arbiter-closes-the-group.md)
 - [An unlisted router with an empty disk stayed away if its cards and the lowest third had died](empty-disk-and-dead-holders.md)
 - [A host with an empty disk confirmed a tip together with a removed host](empty-disk-confirms-with-removed-host.md)
 - [A file that was written after it was listed as empty arrived empty](empty-file-hides-its-change.md)
@@ -338,6 +348,7 @@ Written by `scripts/journal-index`.
 - [An upload through SOCKS or SAM was reset as it ended](end-of-upload-refused.md)
 - [An ended stream answered ahead of all others](ended-stream-flood.md)
 - [A file's ending decided whether it was cleaned, and was sent as part of its name](ending-decides-cleaning.md)
+- [A handler that ended just as messages came was followed by the wrong one](ending-handler-picks-the-wrong-message.md)
 - [An endpoint dropped reserved datagrams for a recipient that worked](endpoint-drops-reserved-datagrams.md)
 - [Enter on a checkbox erased a reply, or sent an unfinished message](enter-presses-first-button.md)
 - [The epoch missed losses, invented others, and obeyed one host](epoch.md)
@@ -498,6 +509,7 @@ Written by `scripts/journal-index`.
 - [Hosts warned from 80% full, though the guide and desks say 75%](hosts-warn-later-than-desks.md)
 - [A running host could not be removed once all hosts had nothing but their keys](hosts-with-only-keys-never-copy.md)
 - [A huge file in place of a key, a roster or a configuration exhausted the memory](huge-file-exhausts-memory.md)
+- [Idle connections that had each posted 40 kB slowed every other upload](idle-connections-keep-the-windows.md)
 - [A router with no destination never fetched a newer network file](idle-router-never-gets-the-network-file.md)
 - [Quiet SAM streams used up the buffers of all](idle-sam-streams-stay-charged.md)
 - [Idle streams kept newcomers out, and filled the heap](idle-streams.md)
@@ -525,6 +537,7 @@ Written by `scripts/journal-index`.
 - [A kept reply was sent after a colleague who could open it had been removed](kept-reply-for-removed-colleague.md)
 - [A key that came both by address and by drop lasted only eight days](key-through-drop-lasts-eight-days.md)
 - [A PDF whose link has two borders can lose a cover when it is cleaned](key-with-two-values-loses-a-cover.md)
+- [A keyed message that failed as `unknown` could be shown after later ones, unless it went to a drop](keyed-message-to-an-address-is-overtaken.md)
 - [A throwaway's keyed request is not answered when it is repeated after its router's restart](keyed-request-is-never-answered.md)
 - [A throwaway's keyed resend was stored twice after its router restarted](keyed-resend-is-stored-twice.md)
 - [`keys delete` promised to keep mail, and lost what hosts had](keys-delete-loses-hosted-mail.md)
@@ -574,6 +587,7 @@ Written by `scripts/journal-index`.
 - [A few stories of hosted mail show an acknowledged message again](letter-comes-again-at-full-hosts.md)
 - [A hostile host beside a full one hides a drop's confirmed letter](liar-and-full-host-hide-a-letter.md)
 - [A desk dated a break wrongly, after a liar had delayed its warning](liar-delays-a-warning.md)
+- [One lying host could slip any record of its group into a listing](liar-slips-records-into-a-listing.md)
 - [A hostile host, a silent one and an old ack can lose a keyed message that was sent twice](liar-splits-an-election.md)
 - [One hostile host can have a `stored` message made void](liar-voids-stored-mail.md)
 - [The libraries published a mailbox that was to be reached only by its drop](libraries-publish-a-drop-only-mailbox.md)
@@ -583,6 +597,7 @@ Written by `scripts/journal-index`.
 - [A router whose round trips took over 2.4 s could not join](line-too-slow-to-join.md)
 - [A folder that was shared through a link was sent under its real name](linked-folder-gives-its-real-name.md)
 - [A sum that used a name for another file's cell arrived as #NAME?](linked-name-becomes-an-error.md)
+- [Messages to addresses that had lately gone held up all others](list-of-the-lately-gone-blocks-the-online.md)
 - [`listen --mailbox` said that a sender would get no receipt, who had one](listen-misreports-refused-ack.md)
 - [A live drop is called `not_found` on the word of an empty host](live-drop-called-not-found.md)
 - [A full table evicted links that had tunnels' datagrams on them](loaded-link-is-evicted.md)
@@ -603,6 +618,7 @@ Written by `scripts/journal-index`.
 - [A long turn makes a link see a queue that is not there](long-turn-invents-a-queue.md)
 - [On a narrow line, the longest messages fail beside a flow of shorter ones](longest-messages-lose-to-shorter.md)
 - [A `lookup` can get `timeout` a moment after it was asked](lookup-times-out-early.md)
+- [Lookups that filled a narrow line kept every stream from sending](lookups-starve-streams.md)
 - [A peer could use up a destination's lookups](lookups-used-up.md)
 - [A desk is not warned when a tip is lost that a removed host had confirmed unawares](loss-beside-a-removed-host.md)
 - [A disk that was lost between two receipts could lose a tip with no warning](loss-between-receipts.md)
@@ -663,6 +679,7 @@ Written by `scripts/journal-index`.
 - [A thread that a newcomer deletes keeps its earlier letters on the hosts](newcomer-cannot-erase-earlier-letters.md)
 - [A newcomer's desk ended the daily notice for tips that it could not open](newcomer-silences-the-notice.md)
 - [A journalist who joined in the middle of a thread was told that the hosts had erased it](newcomer-told-thread-is-erased.md)
+- [A new member of a group wrote to someone who had left](newcomer-writes-to-a-leaver.md)
 - [One address could push newcomers out of a full table of links](newcomers-evicted-first.md)
 - [A sender was sent to a dead run, though a floodfill had answered with the new one](newer-record-thrown-away.md)
 - [The newest reply was shown before older ones](newest-reply-shown-first.md)
@@ -701,6 +718,7 @@ Written by `scripts/journal-index`.
 - [One address could take a router's thread, its cookies or a floodfill's requests](one-address-spends-shared-work.md)
 - [One contact card chose a newcomer's floodfills](one-contact-card.md)
 - [A one-copy mailbox cannot acknowledge on a disk that other files have filled](one-copy-cannot-acknowledge-on-a-filled-disk.md)
+- [A mailbox with one copy showed a withdrawn message after later ones](one-copy-shows-a-withdrawn-message-late.md)
 - [One message that could not be stored ended every wait for mail](one-dead-contact-ends-every-wait.md)
 - [With one host down, a stream whose start had been compacted hid all mail](one-dead-host-hides-all-mail.md)
 - [While one host is down, restarts or a new host leave a newsroom closed](one-dead-host-stops-reading.md)
@@ -709,6 +727,7 @@ Written by `scripts/journal-index`.
 - [Home relays fill up while a range of servers stands idle](one-hosting-range.md)
 - [A failed message that one mail host has kept can appear later](one-hosts-copy-appears-later.md)
 - [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
+- [An author's field with more than a name in it hid that name from the search](one-odd-sign-switches-off-the-name-search.md)
 - [One subnet could use up a router's signature checks](one-subnet-spends-all-checks.md)
 - [One wrong bit locked a whole desk, and a damaged backup was accepted](one-wrong-bit.md)
 - [A server that a firewall cut off from most of its cards was `not_found`](online-address-is-called-offline.md)
@@ -719,6 +738,7 @@ Written by `scripts/journal-index`.
 - [An open behind a deletion was planned before it](open-overtakes-a-deletion.md)
 - [An open behind a deletion was not told in time that the hosts are down](open-waits-behind-a-deletion.md)
 - [An address that was opened twice within a second was unreachable for a minute](opened-twice-in-a-second.md)
+- [A small upload could use up a site's memory for windows](opening-credit-shows-other-uploads.md)
 - [New checks held back or questioned four harmless kinds of file](ordinary-files-now-refused.md)
 - [Ordinary scans were held back for a harmless complaint](ordinary-scan-is-held-back.md)
 - [A picture in the unseen branch of a Word field appeared in the copy](other-branch-shows-its-picture.md)
@@ -781,6 +801,7 @@ Written by `scripts/journal-index`.
 - [`publish` gave a removal to hosts that could not vouch for their roster](publish-through-stale-hosts.md)
 - [`publish` brought back a removed journalist, and dropped hosts whose files nobody had copied](publish.md)
 - [A flood could end streams by pulsing the price of a place](pulsed-price.md)
+- [After an outage, a reader was shown a sender's later stream before its earlier one](pushed-letter-passes-missed-ones.md)
 - [The invitation's QR code was blank on a Persian computer](qr-code-is-blank-in-persian.md)
 - [`on_request` erased a stored question whose answer had failed](question-erased-though-its-answer-failed.md)
 - [Two commands that waited out the same visit began together](queued-visits-start-together.md)
@@ -806,6 +827,7 @@ Written by `scripts/journal-index`.
 - [desk recover did not name a thread whose file only the removed desk had](recover-overlooks-files.md)
 - [`desk recover` did not retry what an earlier version had passed over](recover-skips-earlier-items.md)
 - [`tip send --message - < file` began a new thread without asking for the phrase](redirected-tip-starts-new-thread.md)
+- [A gateway's refusals to a crowd could cost its tunnel the link](refusals-evict-a-tunnels-link.md)
 - [Routers that are short of CPU refuse ordinary messages, with no surge or fault](refusals-without-a-surge.md)
 - [A backup that the hosts refused took a mailbox away from them](refused-backup-unhosts-mailbox.md)
 - [systemd restarts a bridge whose settings were refused](refused-bridge-is-restarted.md)
@@ -837,6 +859,7 @@ Written by `scripts/journal-index`.
 - [A founder's restored chat put a removed member back, by itself](removed-member-is-let-back-in.md)
 - [A thread does not show where a removed journalist's reply was](removed-reply-leaves-no-gap.md)
 - [A deleted row's name stayed in a filter, a rule, a pivot table or a chart](removed-row-leaves-its-name.md)
+- [After an accepted loss, a renewal lost to an expired roster of the same folder](renewal-loses-to-an-expired-roster.md)
 - [After a renewal, earlier programs said that someone may be posing as the newsroom](renewal-taken-for-forgery.md)
 - [A library went on under a new address when its router had lost its disk](reopened-library-takes-another-address.md)
 - [A desk could not always tell a repeated tip from one that was meant twice](repeat-cannot-be-told.md)
@@ -937,6 +960,7 @@ Written by `scripts/journal-index`.
 - [A sender never goes round a gap between two groups of relays](sender-never-goes-round-a-gap.md)
 - [A stranger's files made a desk warn of its own disk](sender-raises-disk-alarm.md)
 - [A reply that had gone out was still a draft](sent-reply-stays-a-draft.md)
+- [In Node, a sender's next stream waited after a handler had failed](series-stalls-behind-a-failed-handler.md)
 - [A hidden router in the packaged service dialled cards that it was not given](service-dials-cards-it-was-not-given.md)
 - [A database that its owner had set aside as `desk.db-replaced` was erased](set-aside-database-erased.md)
 - [Records of confirmed messages were not weighed](settled-fragments-not-weighed.md)
@@ -1035,6 +1059,7 @@ Written by `scripts/journal-index`.
 - [A draft that was typed without a pause was not kept](steady-typing-unsaved.md)
 - [`publish` hid stored mail with a step that had been signed after a wrong date](step-forgets-retention.md)
 - [While a bridge was stopped or full, its site logged its users](stopped-bridge-logs-its-users.md)
+- [A `get` that had been stopped for a quarter of an hour gave up at once](stopped-get-gives-up-at-once.md)
 - [A reader did not learn why its mailbox had stopped](stopped-never-heard.md)
 - [A router that was stopping blamed the site](stopping-blames-site.md)
 - [A stranger could take the name of a chat's group](stranger-takes-a-groups-name.md)
@@ -1103,6 +1128,7 @@ Written by `scripts/journal-index`.
 - [Two programs that sent one upload at once shared its files](two-programs-share-files.md)
 - [Readers at two routers can be shown different copies of one keyed message](two-readers-see-two-copies.md)
 - [With two hosts, a deleted tip can come back after its date](two-restarts-revive-a-deleted-tip.md)
+- [Two routers that drew the same ballot showed different copies of a keyed message](two-runs-draw-one-ballot.md)
 - [Several streams to one slow reader had accepted messages fail](two-senders-fail-a-steady-reader.md)
 - [Two stories fail the newsroom's search](two-stories-fail-the-search.md)
 - [A send that was never accepted was answered with `timeout`](unaccepted-send-timed-out.md)
@@ -1156,10 +1182,13 @@ Written by `scripts/journal-index`.
 - [A WAV file of unstated length still carried a name as sound](wav-keeps-other-tags.md)
 - [`sdk/web` told nobody that its router had stopped, and a send could wait for ever](web-library-loses-errors.md)
 - [A link to the web in a cleaned document could name the source](web-links-name-source.md)
+- [A web application's messages could pass each other in a mailbox](web-sender-names-no-series.md)
 - [A WebP with too few pixels was filled up with invented ones, slowly](webp-decoded-past-its-end.md)
 - [What follows a resend can be shown before its original](what-follows-a-resend-overtakes.md)
 - [One lying gateway held back what was sent to a slow application](window-counts-the-application.md)
 - [A link's window grew for one round too many](window-overshoots.md)
+- [A withdrawn message was shown after the stream that withdrew it](withdrawn-message-is-shown.md)
+- [Withdrawn messages were shown late, if they were stored with a keyed one](withdrawn-message-rides-with-a-keyed-one.md)
 - [A source is told that no reply is waiting while one is held back](withheld-reply-called-absent.md)
 - [Hostile destinations could fill a caller's thread with proof of work](work-fills-the-thread.md)
 - [An Error on a worker's thread left its caller waiting for good](worker-error-loses-the-callback.md)

@@ -34,6 +34,7 @@ Written by `scripts/journal-index`.
 - [The optimising compiler, once a router is busy](compiler-on-demand.md)
 - [Congestion control above the links](congestion-control.md)
 - [Conversations before transfers, on real processes](conversations-before-transfers.md)
+- [Whoever changes a group's members then reads their mail](crossed-changes-of-members.md)
 - [A crowd of strangers](crowds.md)
 - [Calling libsodium without allocating](crypto-libsodium.md)
 - [Not waking for acks and keepalives](deferrable-packets.md)

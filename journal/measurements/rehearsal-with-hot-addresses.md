@@ -152,3 +152,10 @@ A typical calm message took 697 ms: 619 of distance, which is its limit on those
 **The prediction** was right about the denials and the restarts. It was wrong about the refusals for half a minute, and did not foresee promise 5.
 
 **The gate for a run at full size is still not passed,** so this table stands for the main job. Nothing was changed for the restarts: a start that checks 3,840 router infos would have to cost less.
+
+## The fourth
+
+At about `33c884af`: a draft of one small cure differed. As the third, with the gateway's refusals mended, and with [b664abbb's rule for rests](the-stops-on-crowded-machines.md) again, since storms on one machine could not tell the two rules apart.
+
+**The question:** which rule is better on many machines, and does the code that is to ship keep the promises?
+**The prediction:** the calm p99 is a fifth longer than the third's, and the cut fails no more. Promise 5 holds. Restarts with empty disks still miss 45 s in the cut.

@@ -10,6 +10,7 @@ Written by `scripts/journal-index`.
 - [Existing tests, models and rules that changed since 9300dcf1](changed-tests-after-9300dcf1.md)
 - [The tests that changed after `b664abbb`](changed-tests-after-b664abbb.md)
 - [The tests that changed after `bac96f4a`](changed-tests-after-bac96f4a.md)
+- [Changed tests after bcc6e46f](changed-tests-after-bcc6e46f.md)
 - [The tests that changed after ca6302b1](changed-tests-after-ca6302b1.md)
 - [Changed tests after d85ab1c3](changed-tests-after-d85ab1c3.md)
 - [Changed tests after ddc8b6ed](changed-tests-after-ddc8b6ed.md)
@@ -49,6 +50,7 @@ Written by `scripts/journal-index`.
 - [A second reading of the changes after `4aca819d`](changes-after-4aca819d.md)
 - [Every change until `179b17f6`](changes-until-179b17f6.md)
 - [The cheaper links, renewals and starts, used on real processes](cheaper-links-and-starts-on-real-processes.md)
+- [Checks that had come to ask less, and what became of them](checks-restored.md)
 - [Does each rule of congestion control have a test?](congestion-rules-tested.md)
 - [The tests of the pages, defaults and input fail without their cures](cures-taken-out.md)
 - [A first reader](first-reader.md)

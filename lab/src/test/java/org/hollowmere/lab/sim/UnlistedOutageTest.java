@@ -20,6 +20,8 @@ class UnlistedOutageTest {
 
         assertThat(report.at("/messages/failed_by_reason/not_found").asLong()).isZero();
         assertThat(report.at("/violations/absence").asLong()).isZero();
-        assertThat(report.at("/checked/absence").asLong()).isPositive();
+        assertThat(report.at("/messages/excused").asLong())
+                .as("messages that met a dead router")
+                .isPositive();
     }
 }
