@@ -17,6 +17,7 @@ Two runs once showed failures or long waits that nobody has explained, and two m
 | [Memory rose by 1 MB an hour](../decisions/quiet-links-and-quick-acks.md) | Explained, below |
 | `LossWarningTest.butSuchATipRaisesNoneIfTheOtherHostCatchesUpFirst` failed with `catching_up`, on a machine with five times as much load as cores | **[Probably mended](short-wait-for-a-host-that-learns-the-view.md).** It then passed 150 runs on four busy cores. A sibling failed so once more, at ten times: in `visitWithoutTheEarlierTip`, the visit's directory was not conclusive, after 3.7 s. So the third host either had stopped serving, or was given only the brief grace |
 | [A chat took 27 s to show its backlog](../reviews/mail-and-new-clients-on-real-processes.md), against R90, in `drops chat --seed 270112` at 27d5c07bd | **Open.** Three networks shared its four cores. Alone, the same seed was kept, with smaller backlogs. Nothing came for 10 s after `open`, which fits [a wait for the third host](first-mail-waits-for-a-silent-host.md) |
+| A router ended under load and logged nothing, at bcc6e46f | **Open.** Its exit status was not kept, so it may have been a crash of the JVM or a signal. Three more runs with faults, and 117 switches of the compiler, did not repeat it |
 | A disk whose 24 saved guards are all gone | Explained and mended, as F1 |
 
 ## Later tries, at d02edcac

@@ -196,6 +196,23 @@ final class FalseDenialTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "journal/bugs/restarted-floodfills-forget-their-doubt.md",
+            withExceptions = AssertionError.class)
+    void norIfAllFloodfillsRestartMeanwhile() throws Refused {
+        Machine owner = network.relays.getFirst();
+        App site = owner.host(keys);
+        App reader = network.relays.getLast().hostUnpublished();
+        network.cutOff.add(owner.endpoint);
+        for (Machine floodfill : network.floodfills) {
+            floodfill.restart();
+            network.run(10_000);
+        }
+        network.run(120_000);
+        assertNotDenied(Caller.PERSON, reader, site, network.cutOff::clear);
+    }
+
+    @Test
     void butAPersonIsSoonToldOfAnAddressThatLeftOverTenMinutesAgo() throws Refused {
         App site = network.relays.getFirst().host(keys);
         App reader = network.relays.getLast().hostUnpublished();
