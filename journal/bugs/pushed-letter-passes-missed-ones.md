@@ -19,6 +19,8 @@ With all four, 180 of 180 seeds pass. With the first two, 5 of 20 still came out
 
 A series could have had the planner wait instead. But a library may begin a new series after a clean end, and a new connection cannot tell an earlier stream that is acknowledged from one that it has not met. Each such stream would then wait for the whole backlog.
 
-**What it costs.** A push can wait a round trip or two after a fault, or when two hosts have taken letters of different seconds in different orders. After an outage, one page of letters may be fetched twice.
+**What it costs.** A push can wait a round trip or two after a fault, or when two hosts have taken two letters in different orders, which is common while many senders write at once. That was not timed. After an outage, one page of letters may be fetched twice.
 
-**What is left.** By reading, a sender that begins a stream within the second of its last receipt can still be overtaken, and so can a letter that waits for another copy of a keyed message.
+The cure [at first compared only seconds](next-stream-in-the-same-second-passes.md).
+
+**Leads, by reading.** Two hosts' listings that are under 2 s apart still count as even. And a letter that waits for another copy of a keyed message holds up only its own stream. Neither has been seen to reorder confirmed mail.

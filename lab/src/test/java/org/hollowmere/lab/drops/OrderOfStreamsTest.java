@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.hollowmere.lab.machine.SimDisk;
 import org.hollowmere.lab.machine.SimMachine;
 import org.hollowmere.mail.drop.DropAddress;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -44,6 +46,32 @@ class OrderOfStreamsTest {
             assertThat(stored).hasSizeGreaterThan(60);
             assertThat(owner.readAll().stream().filter(stored::contains).toList())
                     .isEqualTo(stored);
+        });
+    }
+
+    /** Two hosts then push the later letter, and only one the earlier. */
+    @Test
+    void alsoWithinASecondWhileOneHostLacksEveryOtherLetter() throws Exception {
+        World.run(Seeds.of(1), world -> {
+            var owner = new Owner(world, world.token(1 << 30));
+            DropAddress drop = owner.address();
+            var sender = new Sender(world);
+            SimMachine lacking = world.hosts.getFirst().machine;
+            world.cut(lacking, it -> it != owner.machine && it != sender.machine);
+            world.cut(world.hosts.getLast().machine, it -> it == owner.machine);
+            sender.sendAndWait("first", drop);
+
+            for (int pair = 0; pair < 20; pair++) {
+                world.sleep(80 - world.now() % 1000 / 1000.0);
+                lacking.disk().setFreeSpace(World.FULL);
+                sender.sendAndWait("earlier" + pair, drop);
+                lacking.disk().setFreeSpace(SimDisk.PLENTY);
+                sender.sendAndWait("later" + pair, drop);
+            }
+
+            assertThat(sender.sent).allMatch(it -> it.outcome.equals("stored"));
+            assertThat(owner.readAll())
+                    .isEqualTo(sender.sent.stream().map(it -> it.text).toList());
         });
     }
 

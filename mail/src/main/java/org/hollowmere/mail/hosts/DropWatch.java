@@ -108,7 +108,7 @@ final class DropWatch implements AutoCloseable {
         for (Map.Entry<Position, Heard> other : heardOnce.entrySet()) {
             isAhead &= !other.getKey().equals(letter);
             Address host = other.getValue().host;
-            if (other.getKey().began() < letter.began() && (host.equals(second) || (isAhead && host.equals(first))))
+            if (other.getKey().compareTo(letter) < 0 && (host.equals(second) || (isAhead && host.equals(first))))
                 return true;
         }
         return false;
