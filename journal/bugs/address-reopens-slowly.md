@@ -28,6 +28,8 @@ A thread that stays slow never shows it. A crowd that has doubled cancels it, an
 At 2, 5 and 10 times the capacity of `hot-overload`, on seeds 851, 856 and 853, every count is the same as before, since the rule never applies.
 When new conversations became six times as many for 40 s, 3,982 of 216,000 messages were refused and 118 timed out before, and 3,393 and 160 after.
 
+In [the next rehearsal](../measurements/rehearsal-with-hot-addresses.md#the-third), hot addresses refused 2 to 13% of their load from 6 to 16 s after the cut. Its machines were quieter too.
+
 **What is left.** Newcomers are refused during the stall, and until the streams that waited have been served, which takes 3 to 5 s more. One that is barred reads the share only once more, so it can fail up to 5 s after the address has opened.
 The stall itself comes from the builds that follow a cut, on machines that many routers share.
 

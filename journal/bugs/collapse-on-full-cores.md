@@ -80,3 +80,5 @@ Half of the machines were calm again 90 s after the first loss, and the last aft
 
 **[Storms among 1,300 real routers](../measurements/the-stops-on-crowded-machines.md#old-and-new-in-turn) on 32 cores** failed 26 to 94 messages in the three runs whose hosts withheld about a tenth of the time, and one of those was of `b664abbb`.
 On a quiet host none failed, and the worst ten seconds had 3.4 to 4.4 s. [Another rule for rests](../decisions/who-rests.md) was no better, and was taken out.
+
+[The third rehearsal](../measurements/rehearsal-with-hot-addresses.md#the-third), of 6,400 routers on machines that were half busy, failed no message through the loss of a tenth, and its worst ten seconds had 2.2 s. No run on full cores was repeated.

@@ -19,3 +19,5 @@
 In virtual time the same fall comes from [the newcomers' builds](../decisions/one-admission.md#the-surge-1), four in five of which are refused. It happens even if they send nothing.
 
 **Tried.** Nothing beyond what that entry lists. It has no test that is expected to fail: the plan can pass.
+
+**Run again** just before 3ecf07b8, on three cores, seed 184105 kept R45, and none of 4,380 ordinary messages failed. Nothing had been changed for it, so one run does not close it.

@@ -50,3 +50,5 @@ At ca6302b1 and f52090fb, with seeds 33001 and 33002, all 24 restarts kept promi
 ## With the crowd held back
 
 In [two further runs](surge-fails-ordinary-messages.md#the-crowd-is-held-to-what-it-has-got) all 32 restarts kept promise 4, the slowest at 17.6 s, and R45 was kept. Mailboxes still wait three times as long as plain addresses, or more.
+
+At c1c7459d, on three cores, seed 184101 kept every row, and the slowest of its 16 restarts took 16.6 s. The miss of promise 4 was not seen again. The waits remain: the p99 of all messages was 23 s.

@@ -11,3 +11,5 @@
 **Cause.** Not traced. A router gives up 8 s early, and up to 25 s early while its turns are late. One that is in time, and then gets almost no CPU for longer than that, cannot say so. No margin covers every such stop, but a router that merely crawls should be in time.
 
 **To try.** Keep the late router's turns from a rehearsal, to tell a stop from a crawl. A test of a stop would assert what no program can do, so there is none.
+
+[The third rehearsal](../measurements/rehearsal-with-hot-addresses.md#the-third) had no late outcome in 4 million messages. Its hosts withheld less, and nothing had been changed for this.

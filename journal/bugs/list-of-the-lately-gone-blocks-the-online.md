@@ -10,5 +10,6 @@
 **Cause.** Such messages [gave up their memory](offline-addresses-block-live-ones.md) only once floodfills were sure of the absence. They now [doubt it for ten minutes](../decisions/ten-minutes-of-doubt.md), so only eviction was left, after 20 s.
 
 **Cure.** Two empty lookups in a row are enough, if a stream to another peer can send nothing for want of that memory. The outcome is `not_delivered`, and does not say that the address is offline.
+On real processes the slowest line of that chat then took 2.8 s, and no message to an online address failed (one run).
 
 **What it costs.** While 8 MB wait and other peers' messages are held up, a new stream no longer waits for an address that is restarting.

@@ -27,3 +27,5 @@ The margin decides the first batch, which is 96 streams. Acknowledgements confir
 Without the margin, hundreds of new streams to live addresses would be accepted on an overestimated line, and time out. A refusal is the lesser harm, so it stays until addresses are looked up before their messages are accepted.
 
 **At bcc6e46f,** with unstated lines, no live address was accepted in 2 of 6 runs with 1,000 offline ones on 128 kbit/s, and in 4 of 6 with 3,000, on both 256 and 500 kbit/s.
+
+Five of 260 new seeds of `--loads` failed so, at c1c7459d and 3ecf07b8: 184028, 185016, 185026, 185047 and 185192.

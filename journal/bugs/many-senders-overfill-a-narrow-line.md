@@ -12,3 +12,5 @@ Eight senders open 500 streams at once, each with 3 kB, to one address on 128 kb
 **To try.** A first allowance of a few new streams, which the first answer raises. It costs every burst of new streams a round trip, and [a page's 24 connections](../decisions/a-page-of-many-files.md) would pay that too.
 
 The cures for [one sender](../decisions/one-admission.md#bursts-to-and-from-128-kbits) do not help here: what is accepted in the first moment takes over 70 s on that line, even if nothing is sent twice.
+
+At 3ecf07b8, 27 of the 168 arrive. [Twenty uploads](twenty-uploads-starve-one.md) show the same on 3.2 Mbit/s.

@@ -20,3 +20,5 @@
 It has no test that is expected to fail: the plan depends on the kernel's scheduling, and can pass.
 
 **To try.** Record each relay's lag and each silent build's path, and run the plan on cores of its own.
+
+**Run again** at c1c7459d, on three cores, seed 184102 kept both rules in 2,052 cases. Nothing had been changed for it, so one run does not close it.

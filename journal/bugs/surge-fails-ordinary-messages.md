@@ -111,3 +111,5 @@ It helps, but is no cure, and would slow the start of every upload in a quiet ne
 **To try next.** Find what the hosts send. Spreading the trials at random [has been tried, and lost](../decisions/one-admission.md#the-surge-1). That entry also shows that most of the wait comes from the newcomers' builds.
 
 At 9711b705, seed 84101 kept every row, on five cores. Nothing had been changed for it.
+
+So did seed 184101 at c1c7459d, on three. The p99 of all its messages was 23 s, and 71 of 11,458 timed out, which no rule counted against it.

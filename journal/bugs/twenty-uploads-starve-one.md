@@ -24,7 +24,7 @@
 | 2.9 Mbit/s, seeds 1 to 6. About 6 MB are accepted at first | 60; 82; 17; 109; 36; 109 | 0; 0; 0; 23; 0; 0 |
 | 3.2 Mbit/s, seeds 1 to 3. 10 MB are, since its leases are broadband | 172; 108; 191 | **106; 177; 178** |
 
-Seeds 1 to 5 had been used to choose the rules.
+Seeds 1 to 5 had been used to choose the rules. On real processes, all twenty uploads then arrived, in one run.
 
 **What lost,** in one or two runs each.
 

@@ -8,7 +8,7 @@ A model that wrote none of them read the changes up to 50f95077. Nothing was run
 | --- | --- |
 | `StrandedRouterIT.oneWithNoDestination…` | **Weaker in its limit and its workload,** since it lost its mark of expected failure. The edition had to be there 20 s after joining, and now has three minutes. The router also starts only once every floodfill has the edition, so no case has it ask one that lags. It gains a check that the tunnels go. The 20 s should come back |
 | `HandlersIT`'s two cases of order, and `ModelRouter` | **Narrower.** Their streams are now marked `in_series`, and only such streams wait for each other. For a sender on the bare socket, in Java or on the web, a later stream can again pass a waiting message. So can a request. The guide's sentence was narrowed to match, to close [the two bots' bug](../bugs/two-bots-wait-for-each-other.md). That is weaker than d85ab1c3, and no weaker than b664abbb. The entry states the cost |
-| `GrantsTest.aQueueCounts…`, replaced by its opposite | **A guard has gone.** At 80% busy with a queue, streams had to be paused, and now must not be. The new case is as exact, and a rehearsal supports it. But the old one stood for a real squeeze, and no unit test now does. Only a real run of the hot address can show that nothing is lost |
+| `GrantsTest.aQueueCounts…`, replaced by its opposite | **A guard has gone.** At 80% busy with a queue, streams had to be paused, and now must not be. The new case is as exact, and a rehearsal supports it. But the old one stood for a real squeeze, and no unit test now does. Only a real run of the hot address can show that nothing is lost. Since then, `unlessItIsFullInEveryOtherSecond` stands for that squeeze, and fails if one second of spare time releases the streams |
 | The newsroom's `Judge` | **Weaker by one case,** added after seed 8673 failed. "The order of the replies" is excused if a reply was not sealed to the next one's author. The warning is then true, and a new test demands it. As with the older excuses, one such pair excuses that warning for the whole thread |
 | `FullHostsTest.restartAllAndAwaitTwo` | **Weaker for `norDoesMailThatOneHasRefused…`,** which passed before. It demanded that two hosts catch up. Now one and an arbiter will do, and nothing after that asks for more. It should keep the old wait, and now has it again. The case that lost its mark makes up for it: it reads all 61 messages, and waits for all three |
 | `FullCoresTest` | **Looser limits, which follow the new rule.** The longest rest is 200 ms, for 100. A router is quiet at 5 packets a second, for 20, and at 20 it now rests longest. The other cases have 160 packets, for 100, to keep their figures. The slow fade is shown at 5% idle, for 20%. `longWaitsCauseNoRest…` is stricter. It is no fault test |
