@@ -9,6 +9,6 @@
 
 **Cause.** Such messages [gave up their memory](offline-addresses-block-live-ones.md) only once floodfills were sure of the absence. They now [doubt it for ten minutes](../decisions/ten-minutes-of-doubt.md), so only eviction was left, after 20 s.
 
-**Cure.** Two empty lookups in a row are enough, if a stream to another peer can send nothing for want of that memory. The outcome is `not_delivered`, and does not say that the address is offline.
+**Cure.** Two empty lookups in a row are enough, if such streams [hold 2 MiB](busy-sender-drops-a-restarting-peer.md), and a stream to another peer can send nothing for want of that memory. The outcome is `not_delivered`, and does not say that the address is offline.
 
 **What it costs.** While 8 MB wait and other peers' messages are held up, a new stream no longer waits for an address that is restarting.

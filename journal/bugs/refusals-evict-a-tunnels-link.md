@@ -9,6 +9,6 @@
 **Cause.** Each NACK is a signal, and stays in memory until it is acknowledged. They were admitted by dynamic thresholds over all of that memory, so hundreds of senders could fill over three quarters.
 The router then evicts links whose signals have gone unacknowledged for 3 s, and with acks being lost that can be the tunnel's own. The run did not record evictions, so this is inferred: the only other ways to count such a loss cannot take so many at once. The test shows that it happens.
 
-**The cure.** From half of that memory on, a link gets a NACK or a notice only if it has no other signal waiting. **It was not rehearsed again.**
+**The cure.** From half of that memory on, a link gets a NACK or a notice only if it has no other signal waiting. [The next rehearsal](../measurements/rehearsal-with-hot-addresses.md#the-fourth) lost no cell, but one run of so rare a fault shows little.
 
 **What it costs.** While that memory is half full, some senders learn of a refusal only by their timeouts. A neighbour that leaves answers to builds unacknowledged can still lose its own link, with its tunnels.

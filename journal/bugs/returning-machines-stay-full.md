@@ -27,3 +27,4 @@ The benchmark now takes a prober that the plan leaves alone (`PlanTest.aMachineT
 
 In [the second rehearsal](../measurements/rehearsal-with-hot-addresses.md#the-second), 227 of 2,065 missed it. 177 were on a machine whose host withheld up to two thirds of its time. The other 50 had empty disks, and met a partition. The two sound machines that kept their disks had none.
 In [the third](../measurements/rehearsal-with-hot-addresses.md#the-third), 106 of 2,140 did. All had empty disks, and met the partition on machines that their own starts had filled.
+In [the fourth](../measurements/rehearsal-with-hot-addresses.md#the-fourth), 172 of 2,188 did so, most of them with their disks.

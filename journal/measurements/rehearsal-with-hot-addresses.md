@@ -151,7 +151,7 @@ A typical calm message took 697 ms: 619 of distance, which is its limit on those
 
 **The prediction** was right about the denials and the restarts. It was wrong about the refusals for half a minute, and did not foresee promise 5.
 
-**The gate for a run at full size is still not passed,** so this table stands for the main job. Nothing was changed for the restarts: a start that checks 3,840 router infos would have to cost less.
+**The gate for a run at full size was still not passed.** Nothing was changed for the restarts: a start that checks 3,840 router infos would have to cost less.
 
 ## The fourth
 
@@ -159,3 +159,41 @@ At about `33c884af`: a draft of one small cure differed. As the third, with the 
 
 **The question:** which rule is better on many machines, and does the code that is to ship keep the promises?
 **The prediction:** the calm p99 is a fifth longer than the third's, and the cut fails no more. Promise 5 holds. Restarts with empty disks still miss 45 s in the cut.
+
+**It kept promises 1, 2, 3 and 5, and broke promise 4,** for 126 core-hours. The seed was the third's. The power went from 78 to 126 s, and Asia was cut off from 208 to 269 s, with one hot address.
+The hosts withheld half as much as in the third, so the two rules for rests cannot be told apart here either. The prediction was right, except that the calm was no slower.
+
+| | third | fourth |
+| --- | --- | --- |
+| the calm machines: busy; withheld by their hosts | 50%; 7% | 45%; 3% |
+| calm, all addresses: median, p99, ms | 698, 1,501 | **689, 1,545.** The floor's are 836 and 1,555 |
+| calm: failed | 0 of 524,359 | 0 of 575,642 |
+| after the loss, until the cut: failed; the worst ten seconds' p99 | 0 of 1,273,755; 2.2 s | **0 of 1,275,356; 2.1 s** |
+| from the cut on: failed | 10,120 of 1.10 million | 5,255 of 1.05 million. Most were `peer_full` at hot addresses, in the first 30 s |
+| promises 1, 2 and 3 | kept | kept, in 4 million messages, 31 million records and 600,000 lookups |
+| promise 4 | 106 of 2,140 missed it | **172 of 2,188.** The median took 11 s, and the slowest 68 |
+| promise 5 | 2,683 cells | kept |
+| online addresses that were called offline | 0 | 0 |
+
+### Where the time went
+
+| phase | machines | half | 90% | last |
+| --- | --- | --- | --- | --- |
+| addresses ready, s from the first start, with a ramp of 160 | 72 | 166 | 168 | 170 |
+| calm: the p99 of a machine's messages, s | 72 | 1.48 | 1.64 | 1.72 |
+| the survivors' waits are calm again, s from the first loss | 65 | 0 | 50 | 50 |
+| the same, from the cut | 61 | 20 | 30 | 30 |
+
+| percent of the cores' time, until 90% had finished | forming | calm | after the loss | after the cut |
+| --- | --- | --- | --- | --- |
+| computing | 38 | 25 | 30 | 49 |
+| sending: system calls and interrupts | 13 | 16 | 20 | 24 |
+| waiting for the disk | 0.2 | 0.0 | 0.0 | 0.0 |
+| withheld by the host | 2 | 3 | 4 | 3 |
+| idle | 47 | 55 | 47 | 24 |
+
+A typical calm message took 687 ms: 620 of distance, which is its limit on those routes, 51 at its 14 stops, and 16 of all else. The slowest hundredth took 1,819: 748 of distance, 438 at the stops, and 359 for the lookup.
+
+**The last ones** were the late restarts. All were under way during the cut, on machines that their own starts had filled: those with all but two were over 90% busy. 125 were on machine 43, which had kept its disk and had more routers than most, and 47 on the three with empty disks. So an empty disk is not needed.
+
+**The gate is not passed, and this table stands for the main job.** The full run's machines would each start 156 routers, where these started about 90.

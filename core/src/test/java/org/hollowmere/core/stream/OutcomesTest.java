@@ -116,6 +116,23 @@ class OutcomesTest {
         assertThat(world.ledger.letters).isNotEmpty().allMatch(letter -> letter.reason == null);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 200_000})
+    void norIsAMessageToOneEndedForMemoryThatAnotherPeerHolds(int size) {
+        world.absence = Reason.NO_RECORD;
+        FakeDestination restarting = world.destination();
+        restarting.published = false;
+        Letter letter = alice.app().send(alice.app().connect(restarting.address), size);
+        bob.ackMillis = 30_000;
+        for (int i = 0; i < 12; i++) alice.app().sendWhenThereIsRoom(alice.app().connect(bob.address), 1_000_000);
+
+        world.run(10_000);
+        restarting.published = true;
+        world.run(20_000);
+
+        assertThat(letter.delivered).isTrue();
+    }
+
     @Test
     void orAfterTwoLookupsForACallerThatGivesUpEarly() {
         Stream nowhere = alice.app().connect(Seed.generate(world.random).address(world.crypto));

@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.slf4j.LoggerFactory;
 
 /** Reads what a second JVM compiles, with the shipped options. That JVM waits for each compilation, so no timing matters. */
 class OptimisingCompilerTest {
@@ -22,6 +23,7 @@ class OptimisingCompilerTest {
             for (int i = 0; i < 100_000; i++) hot(i);
             NativeFunction clock = NativeFunction.inLibc("clock");
             for (int i = Integer.getInteger("looks", 0); i > 0; i--) clock.call(0, 0, 0);
+            LoggerFactory.getLogger("router"); // A router has its log, and so the JDK's modules, open from its start.
             if (Boolean.getBoolean("moved")) System.setProperty("java.home", "/no/such/folder");
             System.out.println("released");
             OptimisingCompiler.release();

@@ -1,7 +1,9 @@
 package org.hollowmere.core.stream.memory;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.FairPool;
@@ -22,6 +24,9 @@ public final class SendBudget {
     private static final long ROOM_CHECK_MILLIS = 50;
     private static final int MAX_PASSED_OVER = 64;
 
+    /** More than any one message, and enough to make room once it is freed. */
+    private static final int MUCH_FOR_THE_ABSENT_BYTES = MemoryBudget.BASE_LIMIT / 2;
+
     private final MemoryBudget<Occupant> memory;
 
     /** They wait apart, so that they never queue behind the many streams of one peer. */
@@ -31,6 +36,11 @@ public final class SendBudget {
 
     /** Since when each has waited that has no message under way at all. The longest first. */
     private final LinkedHashMap<Occupant, Long> starved = new LinkedHashMap<>(0);
+
+    /** What each stream held when a lookup last found no record of its peer. */
+    private final Map<Occupant, Integer> forTheAbsent = new HashMap<>(0);
+
+    private long bytesForTheAbsent;
 
     private final Timers timers;
     private final Timer roomCheck;
@@ -64,14 +74,22 @@ public final class SendBudget {
         return starved.isEmpty() ? 0 : timers.now() - starved.firstEntry().getValue();
     }
 
-    /** Whether such a stream is to some other peer. */
-    public boolean starvesOthersThan(Address peer) {
-        return starved.keySet().stream()
-                .limit(MAX_PASSED_OVER)
-                .anyMatch(stream -> !stream.peer().equals(peer));
+    /** Notes what a stream holds for a peer that has no record, which is 0 once it has one. */
+    public void setHeldForAbsent(Occupant stream, int bytes) {
+        Integer before = bytes > 0 ? forTheAbsent.put(stream, bytes) : forTheAbsent.remove(stream);
+        bytesForTheAbsent += bytes - (before == null ? 0 : before);
+    }
+
+    /** Whether streams to absent peers hold much of the memory, while a stream to some other peer can send nothing. */
+    public boolean doTheAbsentStarveOthersThan(Address peer) {
+        return bytesForTheAbsent >= MUCH_FOR_THE_ABSENT_BYTES
+                && starved.keySet().stream()
+                        .limit(MAX_PASSED_OVER)
+                        .anyMatch(stream -> !stream.peer().equals(peer));
     }
 
     public void onEnded(Occupant stream) {
+        setHeldForAbsent(stream, 0);
         starved.remove(stream);
         lightWaiting.remove(stream);
         othersWaiting.remove(stream);
