@@ -9,3 +9,5 @@
 **Cause.** A stream without a record gave up its memory for any other that was starved, however little it held.
 
 **The cure.** It does so only while streams without a record hold 2 MiB together.
+
+A short message was still ended beside a list of long ones to absent addresses. So a stream that holds under half of their mean is now spared (`OutcomesTest.norAShortOneForMemoryThatAListOfOthersHolds`).

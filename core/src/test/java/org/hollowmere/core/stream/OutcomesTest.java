@@ -134,6 +134,24 @@ class OutcomesTest {
     }
 
     @Test
+    void norAShortOneForMemoryThatAListOfOthersHolds() {
+        world.absence = Reason.NO_RECORD;
+        FakeDestination restarting = world.destination();
+        restarting.published = false;
+        Letter letter = alice.app().send(alice.app().connect(restarting.address), 100);
+        for (int i = 0; i < 400; i++) {
+            Stream gone = alice.app().connect(Seed.generate(world.random).address(world.crypto));
+            alice.app().sendWhenThereIsRoom(gone, 200_000);
+        }
+
+        world.run(10_000);
+        restarting.published = true;
+        world.run(20_000);
+
+        assertThat(letter.delivered).isTrue();
+    }
+
+    @Test
     void orAfterTwoLookupsForACallerThatGivesUpEarly() {
         Stream nowhere = alice.app().connect(Seed.generate(world.random).address(world.crypto));
         nowhere.awaitRecordOnlyFor(RestartTimers.BRIEF_PATIENCE);

@@ -88,6 +88,11 @@ public final class SendBudget {
                         .anyMatch(stream -> !stream.peer().equals(peer));
     }
 
+    /** Whether it holds at least half as much as the average stream to an absent peer. Ending a smaller one would hardly help. */
+    public boolean holdsMuchForAbsent(Occupant stream) {
+        return 2L * forTheAbsent.getOrDefault(stream, 0) * forTheAbsent.size() >= bytesForTheAbsent;
+    }
+
     public void onEnded(Occupant stream) {
         setHeldForAbsent(stream, 0);
         starved.remove(stream);
