@@ -161,7 +161,20 @@ class RemainingNamesTest {
                 "jbloggs (Human Resources) | jbloggs",
                 "Human Resources: Bloggs | Bloggs",
                 "© 2024 Jo Li. All rights reserved. | Jo Li",
-                "Johanna Bloggs2 | Johanna Bloggs"
+                "Johanna Bloggs2 | Johanna Bloggs",
+                "财务部 王伟 | 由王伟签署",
+                "営業部 山田太郎 | 山田太郎",
+                "김민수 대리 | 김민수",
+                "قسم المالية كريمي | السيد كريمي",
+                "jbloggs, Finance | jbloggs",
+                "jbloggs Finance | jbloggs",
+                "jbloggs, Human Resources | jbloggs",
+                "Jan van Dam, Finance | Jan van Dam",
+                "Finance Jan van Dam | Dam, Jan van",
+                "jo li, finance | Jo Li",
+                "Jürgen Dräger | Herr Dräger",
+                "Anna Mrózek | Pani Mrózek",
+                "Ana Łęsr | Łęsr"
             })
     void andWhateverElseItsFieldHas(String author, String text) throws IOException {
         assertThat(find(author, text.getBytes(UTF_8))).isNotEmpty();
@@ -173,6 +186,8 @@ class RemainingNamesTest {
             value = {
                 "Jo Li (she/her) | Ask her, she said",
                 "Jo Li (they/them) | They sent them",
+                "© Jo Li, used with permission | It was used with care",
+                "حسن بن علي | بن",
                 "jl@example.com | See example.com",
                 "Juan de la Cruz | La casa de la madre",
                 "© 2024 Jo Li. All Rights Reserved. | Copyright 2024. All Rights Reserved.",
@@ -196,6 +211,7 @@ class RemainingNamesTest {
         "Jose Garcia, José García, IBM850",
         "Zoe Muller, Zoë Müller, x-MacRoman",
         "Ali Yilmaz, Ali Yılmaz, windows-1254",
+        "Иван Петров (Müller GmbH), Иван Петров, windows-1251",
         "Janis Berzins, Jānis Bērziņš, windows-1257"
     })
     void accentsHideNoNameOnEitherSide(String author, String text, String encoding) throws IOException {

@@ -22,10 +22,14 @@ record NameParts(List<String> phrases, List<String> surnames) {
     private static final Pattern PATH = Pattern.compile("(?s)([/\\\\~]|\\p{Alpha}:[/\\\\]|\\p{Alpha}+://).*");
 
     /** A mail address's domain, a title or an initial. */
-    private static final Pattern NO_NAME =
-            Pattern.compile("@[\\w-]+\\.[\\w.-]+|(?<=\\S )\\p{Lu}\\.?(?=[ ,]|$)|\\b(?i:dr|prof|mrs?|ms|jr|sr)\\b\\.?");
+    private static final Pattern NO_NAME = Pattern.compile(
+            "(?U)@[\\w-]+\\.[\\w.-]+|(?<=\\S )\\p{Lu}\\.?(?=[ ,]|$)|\\b(?i:dr|prof|mrs?|ms|jr|sr)\\b\\.?");
 
     private static final Pattern SEPARATOR = Pattern.compile("[^\\p{L}\\p{M}\\p{N} .,_'’-]| - ");
+
+    /** Two of these can be a whole name. */
+    private static final Pattern SYLLABLES = Pattern.compile("[\\p{IsHan}\\p{IsHangul}\\p{IsHiragana}\\p{IsKatakana}]");
+
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}\\p{N}]+");
 
     static NameParts of(String field) {
@@ -46,33 +50,37 @@ record NameParts(List<String> phrases, List<String> surnames) {
                 .replaceAll("(?iu)å", "Aa");
     }
 
+    /** A comma may stand within a name, or beside it. */
     private void addSpelling(String field) {
         phrases.add(field);
-        List<List<String>> parts = SEPARATOR
+        SEPARATOR
                 .splitAsStream(NO_NAME.matcher(field).replaceAll(" "))
-                .map(part ->
-                        WORD.matcher(part).results().map(MatchResult::group).toList())
-                .toList();
-        for (List<String> words : parts) {
-            if (words.size() == 1) addLone(words.getFirst());
-            else addSeveral(words);
-        }
-    }
-
-    /** A login, a surname or a department. Scripts without capitals have short names. */
-    private void addLone(String word) {
-        int first = word.codePointAt(0);
-        if (Character.getType(first) == Character.OTHER_LETTER) phrases.add(word);
-        else if (word.length() >= LEAST_LONE_LENGTH) (Character.isUpperCase(first) ? surnames : phrases).add(word);
+                .flatMap(part -> Stream.concat(Stream.of(part), Stream.of(part.split(",", -1))))
+                .distinct()
+                .forEach(part -> addPart(
+                        WORD.matcher(part).results().map(MatchResult::group).toList()));
     }
 
     /** Which word is the surname differs from one country to the next, so each counts. So do neighbours, for short names. */
-    private void addSeveral(List<String> words) {
-        phrases.add(String.join(" ", words));
+    private void addPart(List<String> words) {
+        if (words.size() > 1) phrases.add(String.join(" ", words));
+        int lastProper = -1;
         for (int i = 0; i < words.size(); i++) {
-            String word = words.get(i);
-            if (word.length() >= LEAST_LONE_LENGTH) surnames.add(word);
-            if (i > 0 && isProper(words.get(i - 1)) && isProper(word)) phrases.add(words.get(i - 1) + " " + word);
+            addWord(words.get(i), words.size());
+            if (!isProper(words.get(i))) continue;
+            if (lastProper >= 0) phrases.add(String.join(" ", words.subList(lastProper, i + 1)));
+            lastProper = i;
+        }
+    }
+
+    /** One in small letters is a login, unless it is among so many others that they may be a sentence. */
+    private void addWord(String word, int among) {
+        int first = word.codePointAt(0);
+        boolean isLong = word.length() >= LEAST_LONE_LENGTH;
+        if (Character.getType(first) == Character.OTHER_LETTER) {
+            if (isLong || among == 1 || SYLLABLES.matcher(word).lookingAt()) phrases.add(word);
+        } else if (isLong) {
+            (isProper(word) || among > 2 ? surnames : phrases).add(word);
         }
     }
 

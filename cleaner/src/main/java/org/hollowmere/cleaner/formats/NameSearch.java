@@ -107,7 +107,7 @@ public final class NameSearch {
     private final List<Name> names = new ArrayList<>();
     private final List<Surname> surnames = new ArrayList<>();
 
-    /** The first, and those that can write a name which is not ASCII. */
+    /** The first, and those that can write a name's word which is not ASCII. */
     private final List<Charset> codePages;
 
     private final boolean homeFolders;
@@ -121,6 +121,7 @@ public final class NameSearch {
         }
         this.homeFolders = homeFolders;
         List<String> foreign = removed.stream()
+                .flatMap(name -> WORD.matcher(name).results().map(MatchResult::group))
                 .filter(name -> !US_ASCII.newEncoder().canEncode(name))
                 .map(name -> inArabicLetters(Normalizer.normalize(name, Normalizer.Form.NFC)))
                 .toList();
