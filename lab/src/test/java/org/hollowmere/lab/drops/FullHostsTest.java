@@ -173,8 +173,10 @@ class FullHostsTest {
             open();
             MailStore.Pass pass = store.newPass(1);
             int shown = 0;
-            for (List<MailStore.Shown> page; !(page = pass.read(world.now())).isEmpty(); shown += page.size())
+            for (List<MailStore.Shown> page = pass.read(world.now()); !page.isEmpty(); page = pass.read(world.now())) {
                 page.forEach(pass::onShown);
+                shown += page.size();
+            }
             assertThat(shown).isEqualTo(61);
 
             store.acknowledge(List.of(new MailStore.Ack(pass, label, 59)), world.now());
