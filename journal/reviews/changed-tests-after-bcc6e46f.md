@@ -1,6 +1,6 @@
 # Changed tests after bcc6e46f
 
-A model that wrote none of them read the changes up to 1ab3982d. Nothing was run for this. Cases that were only added were not judged. [Its own changes](checks-restored.md) are not judged here either.
+A model that wrote none of them read the changes up to 60b47082. Nothing was run for this. Cases that were only added were not judged. [Its own changes](checks-restored.md) are not judged here either.
 
 ## Weaker
 
@@ -10,6 +10,8 @@ A model that wrote none of them read the changes up to 1ab3982d. Nothing was run
 | `ReceiveWindowTest.anUploadHasCredit…`, replaced by its opposite | **Weaker in speed, and stricter in what a caller can learn.** The rule is that of `b664abbb` again, and [the entry](../bugs/opening-credit-shows-other-uploads.md) has the cost. Accepted |
 | `InvitedReadersTest` | **Slightly wider.** It compares codes, and `timeout` is also that of `NO_RECORD`. For ten minutes after a site turns private, a stranger now gets that. The socket's page says so |
 | `MailModel.mayBeLone` | **Looser for withdrawn copies:** one that was shown may be renamed or replaced. No earlier story withdraws anything, so no case that was judged is let off. The model gains three rules |
+| `UnlistedOutageTest` | **Weaker, and changed after it failed.** It demanded that some denial had been judged. With ten minutes of doubt its run has none, so it demands messages that met a dead router. A wrong denial would still fail it, as long as denials are recorded, and only `PlantedFaultsTest` now shows that they are. Accepted |
+| `GroupsTest`'s expected failure | Renamed, with the same steps. It still fails, and now stands for the narrower bug that is left |
 
 ## As strict, or stricter
 
@@ -21,7 +23,13 @@ A model that wrote none of them read the changes up to 1ab3982d. Nothing was run
 | `ReadingTest.twoRunsThatDraw…`, moved to `HostedStorageTest` | Stricter: it must pass, on real hosts, with eight seeds and in both orders |
 | `FullCoresTest`, `SharedCoresTest`, `RunQueueMeterTest` | The rule that they tested was taken back, and with it the looser limits. The deleted cases name only what has gone |
 | `MailSearchTest`'s search | It always has senders that withdraw, so a seed on its command line tells another story than it did. The seeds in its tests are unchanged |
-| `CrowdShareTest`, and the fixtures of mail | New arguments and faults. No assertion changes |
+| `GrantsTest.notEvenAnEnd` | Changed behaviour, and stricter: nothing is sent to a closed peer, and the end must arrive afterwards |
+| `SendsAndRequestsIT` | Stricter: an expected failure must now pass in both libraries. The deleted case asserted its opposite. A failed answer is newly expected to fail |
+| `RandomFaultsIT`, `ModelRouter` | The old runs keep their draws and their judge. New ones have senders with no series, whose streams may pass each other, as the guide says |
+| The harness's `audit/tunnel.py` | It takes any answer above the refusals for an acceptance, and not only the two that exist. Such a tunnel is then held to promise 5, so that excuses nothing |
+| `web/test/public.js` | Stricter: the wait is followed to its end |
+| `seats.pml` | The same without `ARBITERS` |
+| `CrowdShareTest`, and the fixtures of mail, the chat and the page | New arguments and faults. No assertion changes |
 
 ## Replacements of testers' scripts
 
