@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: BurstsTest.twentySteadyUploadsShareOneDownlink, BurstsTest.alsoOneThatJustCountsAsBroadband (expected to fail)
+    Test: BurstsTest.twentySteadyUploadsShareOneDownlink, BurstsTest.alsoOneThatJustCountsAsBroadband. The expected failure of many-senders-overfill-a-narrow-line shows what is left
     Found by: a model testing bcc6e46f
 
 **How it showed.** With no fault, twenty real senders each uploaded 1.2 MB, in messages of 16 kB, to an address on 3.2 Mbit/s. In three of three runs, one to three uploads failed, as 8 to 32 accepted messages timed out.
@@ -38,5 +38,7 @@ Seeds 1 to 5 had been used to choose the rules. On real processes, all twenty up
 | 1, and in place of 2 only no first allowance | 15; 0, and 325 on the broadband line | The winners still added 10 s each, and then claimed what they needed |
 
 **What it costs.** When more has been accepted than fits, late transfers keep the queues long, and more is sent twice. On the broadband line 680 to 871 messages had arrived after 55 s, where 809 to 964 had.
+
+**The broadband line passes too,** on the test's seed, since [its larger first allowance is gone](download-to-a-throttled-line.md).
 
 **What is left.** Each sender's first allowance is its own, so enough of them [overfill any line](many-senders-overfill-a-narrow-line.md). Only the receiver could say how much each may begin with.

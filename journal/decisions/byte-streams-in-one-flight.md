@@ -92,3 +92,8 @@ The last two are switches in `90796c96`. The frames were `--message 64KiB`, and 
 - **SAM's round trip** is the 64 KiB that every connection may send unasked. Those are not reserved, so more would let a few stalled connections overbook a site.
 - **200 MB without a wide path** gets 1,000 to 3,000 cells a second, so 75 to 220 s. Among 60 simulated routers, 7 of 18 transfers had none: three at the sender, and four at the receiver. None of the 12 among 80 routers on two other seeds did.
   A wide path needs a wide guard, and no guard is drawn for a transfer, since any peer could then make a router draw them. The real transfer that took over 62 s with both versions was not traced.
+
+## Taken back
+
+The larger first allowance [timed out accepted messages](../bugs/download-to-a-throttled-line.md) in two ways, and the opening credit [leaked](../bugs/opening-credit-shows-other-uploads.md). Both are gone, so the aim of 1.7 s for 1 MiB is missed.
+What stands in the way is the round trip in which a sender learns the receiver's rate. The figures above show that it is all of the gap. To save it safely, the receiver must state its present downlink when it opens the connection.

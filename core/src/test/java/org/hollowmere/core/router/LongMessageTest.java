@@ -26,19 +26,9 @@ class LongMessageTest {
         network.run(20_000);
     }
 
+    /** A lease's broadband bit may be old, and says nothing of the downlink. */
     @Test
-    void theLongestMessageLeavesInOneFlight() throws Refused {
-        Stream stream = openStream();
-        long roundTrip = millisFor(stream, 200);
-
-        assertThat(millisFor(stream, Message.MAX_DATA))
-                .as("its cells take one relay 1.5 s")
-                .isLessThan(roundTrip + 1_700);
-    }
-
-    /** A byte stream's frames used to stop at 256 KiB, until the first was acknowledged. */
-    @Test
-    void asManyBytesInShortMessagesAreAcceptedBeforeTheFirstAnswer() throws Refused {
+    void ofShortMessagesOnlyAFirstAllowanceIsAcceptedBeforeTheFirstAnswer() throws Refused {
         Stream stream = openStream();
         stream.expectPromptReceipts();
         long roundTrip = millisFor(stream, 200);
@@ -49,7 +39,17 @@ class LongMessageTest {
             for (; stream.hasRoomFor(frame.length); accepted += frame.length) stream.send(new Message(frame));
         }
 
-        assertThat(accepted).isBetween(Message.MAX_DATA, Message.MAX_DATA / 4 * 5);
+        assertThat(accepted).isBetween(128 << 10, (256 << 10) + frame.length);
+    }
+
+    @Test
+    void theLongestMessageLeavesInOneFlight() throws Refused {
+        Stream stream = openStream();
+        long roundTrip = millisFor(stream, 200);
+
+        assertThat(millisFor(stream, Message.MAX_DATA))
+                .as("its cells take one relay 1.5 s")
+                .isLessThan(roundTrip + 1_700);
     }
 
     @Test

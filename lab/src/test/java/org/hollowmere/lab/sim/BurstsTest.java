@@ -101,9 +101,8 @@ class BurstsTest {
         twentyUploadsTo(2_900).assertAllThatWereAcceptedArrived(900);
     }
 
-    /** Each sender then accepts twice as much before it hears of a queue, which together is 33 s of the line. */
+    /** A broadband lease gets a faster first flight, but no larger first allowance. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/twenty-uploads-starve-one.md", withExceptions = AssertionError.class)
     void alsoOneThatJustCountsAsBroadband() throws Exception {
         twentyUploadsTo(3_200).assertAllThatWereAcceptedArrived(900);
     }

@@ -245,8 +245,7 @@ public final class Admission {
             return fits(unsent, toPeer, AHEAD_MILLIS)
                     && fitsBefore(deadline, transfers.inTransitTo(peer), messageBytes, toPeer)
                     && !wouldPassALateOne(flow, ahead)
-                    && flow.allowance.admitsInTurn(
-                            ahead, messageBytes, flow.firstBytes(scheduler.firstBytesToPeer()), this);
+                    && flow.allowance.admitsInTurn(ahead, messageBytes, scheduler.firstBytesToPeer(), this);
         }
 
         /** Unless the peer's gateways report a queue, an old message has more likely been lost or refused. */

@@ -42,7 +42,6 @@ final class JumpStart {
     private final Map<Long, TokenBucket> byLease = new HashMap<>();
     private int bytesLeft = BYTES;
     private long sentAt;
-    private boolean toBroadband;
     private boolean answered;
     private long failedAt = Long.MIN_VALUE;
 
@@ -75,14 +74,8 @@ final class JumpStart {
         sentAt = timers.now();
         if (!isUnderWay()) return;
         bytesLeft -= bytes;
-        toBroadband |= lease.broadband();
         byTunnel.computeIfAbsent(tunnel, _ -> newPace()).take();
         byLease.computeIfAbsent(lease.id(), _ -> newPace()).take();
-    }
-
-    /** How much may be accepted for it. Many short messages get as much as one long one. */
-    int allowedBytes() {
-        return toBroadband && isUnderWay() ? BYTES : 0;
     }
 
     void onAnswered() {

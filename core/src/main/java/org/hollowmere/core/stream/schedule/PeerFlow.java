@@ -86,16 +86,10 @@ public final class PeerFlow {
         return queues.computeIfAbsent(lane, _ -> new ReadyQueue(timers, roundTrips, lane));
     }
 
-    /** A transfer has fragments to send, and the network has no queues that we know of. Returns whether a first flight begins. */
-    public boolean jumpStartIfIdle() {
-        if (!window.isUnused() || (jumpStart != null && !jumpStart.mayBeRepeated()) || isBusy()) return false;
-        jumpStart = new JumpStart(timers, this::onRoom);
-        return true;
-    }
-
-    /** How much of a transfer may be on its way before its rate is known. */
-    int firstBytes(int usual) {
-        return jumpStart == null ? usual : Math.max(usual, jumpStart.allowedBytes());
+    /** A transfer has fragments to send, and the network has no queues that we know of. */
+    public void jumpStartIfIdle() {
+        if (window.isUnused() && (jumpStart == null || jumpStart.mayBeRepeated()) && !isBusy())
+            jumpStart = new JumpStart(timers, this::onRoom);
     }
 
     /** Whether fragments of this lane may go to the lease now. A few of a conversation pass the windows that a transfer fills. */
