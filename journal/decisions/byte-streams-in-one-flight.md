@@ -96,4 +96,4 @@ The last two are switches in `90796c96`. The frames were `--message 64KiB`, and 
 ## Taken back
 
 The larger first allowance [timed out accepted messages](../bugs/download-to-a-throttled-line.md) in two ways, and the opening credit [leaked](../bugs/opening-credit-shows-other-uploads.md). Both are gone, so the aim of 1.7 s for 1 MiB is missed.
-What stands in the way is the round trip in which a sender learns the receiver's rate. The figures above show that it is all of the gap. To save it safely, the receiver must state its present downlink when it opens the connection.
+What stands in the way is the round trip in which a sender learns the receiver's rate. The figures above show that it is most of the gap. To save it safely, the receiver must state its present downlink when it opens the connection.
