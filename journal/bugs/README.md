@@ -25,6 +25,7 @@ Written by `scripts/journal-index`.
 - [Three restarts in the last fault search missed promise 4](last-search-misses-restarts.md)
 - [On a starved machine an outcome can come after its 60 s](late-outcomes-on-starved-machines.md)
 - [A lying mail host can repeat or rename mail while another is silent](liar-beside-a-silent-host.md)
+- [An address with no mailbox can be handed a failed message after a later one](live-address-shows-a-failed-message-late.md)
 - [A backlog of over 32,768 records is fetched more than once](long-backlog-is-fetched-twice.md)
 - [Long connections crawl for minutes after a lasting overload](long-connections-crawl-in-overload.md)
 - [A narrow line may refuse every live address of a long list](long-list-on-a-narrow-line.md)
@@ -35,12 +36,14 @@ Written by `scripts/journal-index`.
 - [Restarts and failures still show a hidden address's guards to more relays](middle-hops-are-unbounded.md)
 - [A group stays closed if no host has room for what the others have](no-host-has-room-for-all.md)
 - [An address on the other side of a long partition is `not_found`](not-found-in-a-partition.md)
+- [A backup from bac96f4a brings back mail that was read under that release](old-backup-repeats-read-mail.md)
 - [Hosts that b664abbb has filled with short keyed mail lack the room to read it](old-short-mail-cannot-all-be-read.md)
 - [One unacknowledged message keeps the records of all later mail](one-unread-message-holds-all-floors.md)
 - [An unlisted router waits for ten minutes if only its far ends are left](only-far-ends-are-left.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
 - [A burst on a very narrow line can still lose an accepted message to its deadline](rare-timeouts-on-the-narrowest-lines.md)
 - [While one host is down, another's reboot closes the group](reboot-beside-a-dead-host.md)
+- [Floodfills that restart forget that an address was lately online](restarted-floodfills-forget-their-doubt.md)
 - [Machines that return with many routers are full, and some restarts miss 45 s](returning-machines-stay-full.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
 - [A router whose round trips take over 5 s is not back within 45 s of a restart](round-trips-over-five-seconds.md)
@@ -62,6 +65,7 @@ Written by `scripts/journal-index`.
 - [Two hosts with old disks can have a tip sealed to a journalist who has left](two-old-disks-name-a-removed-journalist.md)
 - [A server on a Unix socket takes a broken connection for a finished one](unix-server-sees-no-reset.md)
 - [An address whose renewals are lost in an overload is called offline](unrenewed-address-is-not-found.md)
+- [Full hosts of bac96f4a show no keyed mail after the upgrade, until they have room](upgraded-full-hosts-show-nothing.md)
 - [A stranger who uploads makes a hidden address keep six tunnels, and not four](uploads-draw-more-middle-hops.md)
 - [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
 - [Two programs that run at once can date each other's calls, where there is no keyring](witnesses-are-forgotten.md)
@@ -100,6 +104,7 @@ Written by `scripts/journal-index`.
 
 ## Fixed
 
+- [A word beside a name, with only a space or a comma between, hid it from the search](a-word-beside-a-name-still-hides-it.md)
 - [`publish --abandon` dropped a healthy host before its mail was copied](abandon-drops-live-host.md)
 - [`publish --abandon` dropped two running hosts at once, with a tip that they had just confirmed](abandon-drops-two-live-hosts.md)
 - [Uploads that a browser had left shut the SOCKS proxy for hours](abandoned-uploads-fill-the-proxy.md)
@@ -186,6 +191,7 @@ Written by `scripts/journal-index`.
 - [One gateway could fail first contacts by saying "busy"](busy-gateway-fails-first-contacts.md)
 - [On a crowded machine, an address with time to spare refuses most of its load](busy-machine-makes-an-address-refuse.md)
 - [A busy mailbox closed the streams of askers who still waited](busy-mailbox-closes-its-askers-streams.md)
+- [Beside uploads, a short message to a restarting address failed at once](busy-sender-drops-a-restarting-peer.md)
 - [A site whose line was full did not notice a dead visitor](busy-site-misses-a-dead-visitor.md)
 - [Byte streams hung under heavy load and faults](byte-streams-hang-under-faults.md)
 - [A key that had been started could be cancelled](cancel-after-start-lifts-the-guard.md)
@@ -311,6 +317,7 @@ Written by `scripts/journal-index`.
 - [After a downgrade the hosts erased their roster, and a tip was sealed to a removed journalist alone](downgrade-erases-roster.md)
 - [After a downgrade a mailbox forgot its newest keys, and showed a message twice](downgrade-forgets-keys.md)
 - [A download keeps the same address from uploading](download-starves-uploads.md)
+- [A download to a line that had just been throttled was reset](download-to-a-throttled-line.md)
 - [A draft was lost if its page was left while it was being saved](draft-lost-on-leaving.md)
 - [`/file` did not find a file that was dragged onto the terminal](dragged-file-is-not-found.md)
 - [A file that is dragged onto the chat without `/file` has its path sent](dragged-path-is-sent-as-a-text.md)
@@ -1109,6 +1116,7 @@ Written by `scripts/journal-index`.
 - [`tip send` can go on without consent, if a host comes back just after its warning](tip-sent-without-consent.md)
 - [A tip that nobody deleted moved to "Deleted by others"](tip-set-aside.md)
 - [Two confirmed tips are shown in the wrong order](tips-shown-in-the-wrong-order.md)
+- [A surname that begins like a title was not searched for](title-eats-a-surname.md)
 - [Digits of full size at the top of their line were raised in a page's copy](top-aligned-digits-are-raised.md)
 - [A mailbox restored from a copy of a running one confirmed messages that it lacked](torn-copy-confirms-lost-mail.md)
 - [A torn copy of a mailbox, put beside the original's witness, lacked confirmed mail and said nothing](torn-copy-goes-unnoticed.md)

@@ -1,6 +1,6 @@
 # Changed tests after bcc6e46f
 
-A model that wrote none of them read the changes up to 60b47082. Nothing was run for this. Cases that were only added were not judged. [Its own changes](checks-restored.md) are not judged here either.
+A model that wrote none of them read the changes up to e487a5a2. Nothing was run for this. Cases that were only added were not judged. [Its own changes](checks-restored.md) are not judged here either.
 
 ## Weaker
 
@@ -12,6 +12,8 @@ A model that wrote none of them read the changes up to 60b47082. Nothing was run
 | `MailModel.mayBeLone` | **Looser for withdrawn copies:** one that was shown may be renamed or replaced. No earlier story withdraws anything, so no case that was judged is let off. The model gains three rules |
 | `UnlistedOutageTest` | **Weaker, and changed after it failed.** It demanded that some denial had been judged. With ten minutes of doubt its run has none, so it demands messages that met a dead router. A wrong denial would still fail it, as long as denials are recorded, and only `PlantedFaultsTest` now shows that they are. Accepted |
 | `GroupsTest`'s expected failure | Renamed, with the same steps. It still fails, and now stands for the narrower bug that is left |
+| `LongMessageTest`'s allowance, replaced by its opposite | **Weaker in speed:** a quarter of a mebibyte is accepted before the first answer, for a whole one. The larger allowance was taken back because it failed uploads. The new bounds are as exact. Accepted |
+| `OptimisingCompilerTest.alsoAfterAnUpgrade…` | **Its set-up was changed after it failed.** The subject now opens its log before Java is moved, as a router has. The assertions are unchanged. A router that first needs some other part of the JDK after the move is not tested |
 
 ## As strict, or stricter
 
@@ -28,6 +30,8 @@ A model that wrote none of them read the changes up to 60b47082. Nothing was run
 | `RandomFaultsIT`, `ModelRouter` | The old runs keep their draws and their judge. New ones have senders with no series, whose streams may pass each other, as the guide says |
 | The harness's `audit/tunnel.py` | It takes any answer above the refusals for an acceptance, and not only the two that exist. Such a tunnel is then held to promise 5, so that excuses nothing |
 | `web/test/public.js` | Stricter: the wait is followed to its end |
+| `BurstsTest.alsoOneThatJustCounts…` | Stricter: its mark has gone |
+| `RemainingNamesTest` | Stricter: thirteen more names |
 | `seats.pml` | The same without `ARBITERS` |
 | `CrowdShareTest`, and the fixtures of mail, the chat and the page | New arguments and faults. No assertion changes |
 
@@ -37,3 +41,13 @@ A model that wrote none of them read the changes up to 60b47082. Nothing was run
 | --- | --- |
 | `page-cannot-resend-a-deleted-tip` | As strict. Its host now reboots, which is needed for the same scene. It was not run on the code that had the bug |
 | `bot-hoards-answers-without-bound` | The same limit on the peak of memory, and it now demands the other asker's answer. **Its asker takes its answers,** where the old one did not. `HandlersIT` has that case, and the changelog the cost |
+
+## Mail's last three changes
+
+They came after the commit of the last check, so the same model read them for any way to erase or skip confirmed mail. It found none. It ran nothing.
+
+| change | why it seems safe |
+| --- | --- |
+| 92a79118, a host that is catching up counts as the third | Two must still serve, and the third must have a used disk and its seat. A confirmed skip is then unheard only if one of its holders lies and the other has an old disk. Catching up would not have brought it back either |
+| 1969280e, a repeat that withdraws others is stored | It only stores more, and erases later |
+| d9ff2937, a pushed letter waits behind one of the same second | It only holds more letters back. Reading cannot rule out that it holds one for too long |
