@@ -239,6 +239,7 @@ Written by `scripts/journal-index`.
 - [Another user who knew a long SAM ID could send datagrams from it](closed-socket-sends-as-a-session.md)
 - [A popular destination behind narrow relays collapsed with no fault](collapse-on-narrow-gateways.md)
 - [Turning the optimising compiler on could hand the JVM a dead reference](compiler-gets-a-dead-reference.md)
+- [A stream that only repeated acknowledged mail withdrew nothing](confirmed-repeat-forgets-a-withdrawal.md)
 - [A reader's connection keeps rows for every stream that it was ever shown](connection-remembers-every-stream.md)
 - [The console showed four times the line](console-overstates-the-line.md)
 - [Copied AAC kept its encoder's version](copied-aac-keeps-its-data.md)
@@ -692,6 +693,7 @@ Written by `scripts/journal-index`.
 - [The newest reply was shown before older ones](newest-reply-shown-first.md)
 - [The newsroom's guide had its hosts set the package's network file aside](newsroom-guide-drops-the-network-file.md)
 - [A newsroom host that was full, or whose disk had stalled, was not in trouble](newsroom-host-hides-a-full-or-stalled-disk.md)
+- [A stream that began in the second of its sender's last receipt could be shown first](next-stream-in-the-same-second-passes.md)
 - [Nine of 20,000 stories of hosted mail failed, one by a loss](nine-mail-stories-fail.md)
 - [A router that found no majority for the time waited an hour](no-majority-for-an-hour.md)
 - [A message got no outcome if its mailbox's `open` failed](no-outcome-after-failed-open.md)
@@ -815,6 +817,7 @@ Written by `scripts/journal-index`.
 - [A minority that answered first set the clock for a moment](quick-liars-set-the-clock.md)
 - [After an outage, answers on a quiet stream timed out while the two ends could talk](quiet-stream-after-an-outage.md)
 - [A server that was found reachable again did not register again](reachable-again-but-unlisted.md)
+- [Acknowledged mail kept its room while a host waited for that room](read-mail-keeps-hosts-full.md)
 - [A message that had been read stayed "stored"](read-message-is-never-received.md)
 - [A reader doubts floodfills that are sure, for up to 27 s after its table has grown](reader-doubts-a-grown-table.md)
 - [A reader that connected during a restore made a mailbox lose confirmed mail](reader-spoils-a-restore.md)
