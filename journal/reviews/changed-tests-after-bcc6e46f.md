@@ -1,6 +1,6 @@
 # Changed tests after bcc6e46f
 
-A model that wrote none of them read the changes up to e487a5a2. Nothing was run for this. Cases that were only added were not judged. [Its own changes](checks-restored.md) are not judged here either.
+A model that wrote none of them read the changes up to 194f23e4. Nothing was run for this. Cases that were only added were not judged. [Its own changes](checks-restored.md) are not judged here either.
 
 ## Weaker
 
@@ -32,6 +32,7 @@ A model that wrote none of them read the changes up to e487a5a2. Nothing was run
 | `web/test/public.js` | Stricter: the wait is followed to its end |
 | `BurstsTest.alsoOneThatJustCounts…` | Stricter: its mark has gone |
 | `RemainingNamesTest` | Stricter: thirteen more names |
+| `WithdrawalsTest`, a stream that begins with a repeat | Changed behaviour. The repeat had to be erased at once, and now once it has been read. The order is asserted as before, and in a second case |
 | `seats.pml` | The same without `ARBITERS` |
 | `CrowdShareTest`, and the fixtures of mail, the chat and the page | New arguments and faults. No assertion changes |
 
