@@ -3,6 +3,7 @@ package org.hollowmere.core.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.hollowmere.core.time.OutcomeDeadline;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which outcome each situation gives. The {@link DeliveryLedger} and the {@link StreamApp} check the promise all along. */
 class OutcomesTest {
@@ -149,6 +151,26 @@ class OutcomesTest {
         world.run(20_000);
 
         assertThat(letter.delivered).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/files-to-a-restarting-peer-are-dropped.md",
+            withExceptions = AssertionError.class)
+    void norAreManyLongOnesToAddressesThatAreSoonBack() {
+        world.absence = Reason.NO_RECORD;
+        var restarting = new ArrayList<FakeDestination>();
+        while (restarting.size() < 12) restarting.add(world.destination());
+        for (FakeDestination peer : restarting) {
+            peer.published = false;
+            alice.app().sendWhenThereIsRoom(alice.app().connect(peer.address), 1_000_000);
+        }
+
+        world.run(8_000);
+        restarting.forEach(peer -> peer.published = true);
+        world.run(2 * OutcomeDeadline.FAIL_AFTER_MILLIS);
+
+        assertThat(world.ledger.letters).hasSize(12).allMatch(letter -> letter.delivered);
     }
 
     @Test
