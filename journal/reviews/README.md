@@ -60,6 +60,7 @@ Written by `scripts/journal-index`.
 - [Every guide, followed by a newcomer](guides-followed.md)
 - [Internal reviews of the protocol and the newsroom](internal-reviews.md)
 - [The last check of the promises after `4498513b`](last-check-after-4498513b.md)
+- [The last check of the promises after `b664abbb`](last-check-after-b664abbb.md)
 - [The last check of the promises after `bac96f4a`](last-check-after-bac96f4a.md)
 - [Where the documents promise less than the brief](less-than-the-brief.md)
 - [Mail, the libraries, the network file and the page, on real processes](mail-and-new-clients-on-real-processes.md)

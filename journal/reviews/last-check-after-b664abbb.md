@@ -1,0 +1,104 @@
+# The last check of the promises after `b664abbb`
+
+    Findings: K83
+
+*2027-01-10, by a model that wrote none of the product.* Everything here ran on `025a539f`, once, and each plan on a new seed. No rule, limit or plan was changed.
+
+**It is of one commit, but it is partial.** In half an hour of 28 cores, it ran 34 of the harness's 87 plans, and 32 kept every row. It ran 1 of the reviews' 129 scripts. [What did not run](#not-run) is listed.
+
+**Later changes are not covered.** The first were to mail (1969280e, 92a79118, d9ff2937), to the memory of streams (ed119265), and to a stream's first allowance (79f6ed9f).
+
+## The plans
+
+*Load* gives the mean share of the cores' time that was busy, and then the share of five-second spans in which over 95% was. The aim was 80%. Plans shared 20 to 28 cores, unless they had two or three of their own.
+Messages that were not confirmed failed explicitly, or lost their connection.
+
+| plan | seed | load, % | what it did | broken |
+| --- | --- | --- | --- | --- |
+| audit `calm` | 896061 | 90, 21 | 23,608 of 27,340 confirmed | none |
+| audit `crowd` | 896058 | 88, 11 | 13,454 of 13,519 confirmed | none |
+| audit `overload` | 896056 | 89, 14 | 5,710 of 5,975 confirmed | none |
+| audit `overload_restarts` | 896057 | 89, 10 | 5,071 of 5,562 confirmed, slowest restart 13.5 s | none |
+| audit `restarts` | 896054 | 89, 18 | 7,325 of 9,704 confirmed, slowest restart 9.8 s | none |
+| audit `starved` | 896059 | 52, 29, own cores | 14,251 of 14,779 confirmed | none |
+| audit `starved_early` | 896060 | 89, 12 | 10,199 of 10,807 confirmed | none |
+| audit `storm` | 896053 | 92, 31 | 9,379 of 12,739 confirmed, slowest restart 9.5 s | none |
+| audit `wiped` | 896055 | 89, 15 | 8,637 of 9,498 confirmed, slowest restart 12.1 s | none |
+| bridges `firewall` | 896083 | 89, 22 |  | none |
+| newsroom `calendar` | 896065 | 92, 34 | 5 stories | none |
+| newsroom `desks` | 896072 | 91, 30 | 21 stories | none |
+| newsroom `hosts` | 896066 | 90, 22 | 26 stories | none |
+| router `calm` | 896041 | 89, 20 | 22,457 of 22,504 confirmed | none |
+| router `crowd` | 896030 | 87, 10 | 15,909 of 15,937 confirmed | none |
+| router `dead-bootstrap` | 896013 | 89, 4 | 3,821 of 3,937 confirmed, slowest restart 12.9 s | none |
+| router `freeze` | 896005 | 88, 2 | 27,797 of 29,287 confirmed | none |
+| router `half` | 896011 | 89, 5 | 2,543 of 3,135 confirmed, slowest restart 26.9 s | none |
+| router `hostile` | 896002 | 88, 5 | 6,408 of 6,524 confirmed, slowest restart 3.6 s | none |
+| router `hot-key` | 896025 | 88, 8 | 3,392 of 3,393 confirmed | none |
+| router `long-cut` | 896032 | 88, 7 | 3,004 of 3,767 confirmed | none |
+| router `long-partition` | 896033 | 88, 6 | 3,084 of 4,019 confirmed | none |
+| router `one-core` | 896027 | 49, 0, own cores | 7,799 of 8,211 confirmed, slowest restart 55.9 s | **R42** |
+| router `pause-all` | 896007 | 89, 4 | 5,658 of 5,702 confirmed, slowest restart 9.8 s | none |
+| router `pause-vm` | 896006 | 88, 3 | 3,112 of 3,255 confirmed | none |
+| router `slow-hosts` | 896035 | 87, 5 | 3,168 of 3,370 confirmed | none |
+| router `storm` | 896004 | 88, 5 | 4,550 of 6,012 confirmed, slowest restart 12.0 s | none |
+| router `surge` | 896003 | 88, 5 | 9,678 of 10,973 confirmed, slowest restart 18.2 s | none |
+| router `suspend` | 896008 | 89, 5 | 9,986 of 10,613 confirmed | none |
+| router `two-cores` | 896001 | 51, 0, own cores | 11,907 of 12,382 confirmed, slowest restart 26.3 s | none |
+| router `unlisted` | 896024 | 88, 7 | 5,457 of 6,484 confirmed, slowest restart 27.0 s | none |
+| siege `siege` | 896084 | 90, 23 |  | **R45** |
+| small `public` | 896064 | 89, 14 | 1,523 of 1,626 confirmed, slowest restart 10.4 s | none |
+| small `testnet` | 896063 | 93, 32 | 1,565 of 1,680 confirmed, slowest restart 10.3 s | none |
+
+- **R42**, in `one-core`, is [an open bug](../bugs/many-destinations-restart.md): eight addresses took 46 to 56 s.
+- **R45**, in `siege`, is [an open bug](../bugs/siege-fails-the-honest-user.md): 29 of 599 honest messages failed as `peer_full`. No reserved cell was dropped.
+  One visit of 120 got other bytes than the site's. That is probably the page which SOCKS gives for a failure on port 80, but the plan keeps no bytes.
+
+## The latest testers' scripts
+
+Of 23 that ran, 14 were clean. One, which was still being written, broke off before its test. These showed their bugs:
+
+| bug | what it did | since |
+| --- | --- | --- |
+| [next-stream-in-the-same-second-passes](../bugs/next-stream-in-the-same-second-passes.md) | **Two of 1,292 confirmed messages were shown out of order.** Both were a library's, which the tester had not seen | changed in d9ff2937 |
+| [confirmed-repeat-forgets-a-withdrawal](../bugs/confirmed-repeat-forgets-a-withdrawal.md) | A message that had failed was shown after a later one | changed in 1969280e |
+| [read-mail-keeps-hosts-full](../bugs/read-mail-keeps-hosts-full.md) | An empty mailbox refused all mail | changed in 92a79118 |
+| [download-to-a-throttled-line](../bugs/download-to-a-throttled-line.md) | It was reset after 55 s | changed in 79f6ed9f |
+| [live-address-shows-a-failed-message-late](../bugs/live-address-shows-a-failed-message-late.md) | A message that had failed was shown after a later one | open |
+| [restarted-floodfills-forget-their-doubt](../bugs/restarted-floodfills-forget-their-doubt.md) | `not_found` came 110 s after a cut | open |
+| [old-backup-repeats-read-mail](../bugs/old-backup-repeats-read-mail.md) | Two read messages came again, marked so | open |
+| [upgraded-full-hosts-show-nothing](../bugs/upgraded-full-hosts-show-nothing.md) | None of 30 messages was shown until there was room | open |
+
+## The reviews' scripts
+
+| review and area | clean | not run |
+| --- | --- | --- |
+| b664abbb, hot | 1 of 1 | none |
+
+`hot` had eight cores, though a few other programs still ran on them. No accepted message timed out and no tunnel was lost, while 22,904 of 247,825 were refused or ended explicitly.
+
+## Stored data and guides
+
+| what | result |
+| --- | --- |
+| A newsroom that b664abbb stored, upgraded with kills, and then with a host replaced | Two desks and an old backup had each letter once, with its files. An old phrase showed its reply |
+| Twelve mailboxes that b664abbb stored, with hosts and with one copy, upgraded with kills. Seed 896201 | Nothing was lost, repeated, renamed or reordered |
+| The bots and askers of b664abbb's guides, in Python, Node and Java and on the bare socket, with that release's libraries | All printed what the guides say |
+| Its embedded example, with the new library, since that holds a router | It got its receipt |
+| Its chat's "Try it", and its chat bot with 200 waiting texts | Both worked |
+
+## Not run
+
+- router: `floodfills`, `partitions`, `nat`, `defaults`, `operators`, `bridges`, `bridged-restarts`, `clocks`, `full-disk`, `mail`, `applications`, `manners`, `short`, `isolated`, `half-nat`, `all-clocks`, `suspend-all`, `narrow`, `full-hosts`, `long-messages`, `long-and-lossy`, `twin`, `mtu`
+- slots: `kills`, `lines`, `short`
+- drops: `chat`, `sleep`, `two`, `five`, `short`, `five-apart`, `lying-host`, `expiry`
+- audit: `short`
+- newsroom: `hostile`, `load3`, `load2`, `roster`, `pages`, `short`, `hostile-of-two`, `upgrade` from bac96f4a, `upgrade` from 179b17f6, `crowd`, `power`, `rounds2`, `rounds3`, `scripted2`, `scripted3`
+- powercut: `mailboxes`, `no-sync`
+- cost: `everyday`
+- Of the review of 4498513b, all scripts on: outside (8), stress (4)
+- Of the review of b664abbb, all scripts on: clients (16), core (5), limits (5), mail (9), newsroom (12), operator (12), outside (12), roles (2)
+- Of the review of bac96f4a, all scripts on: chat (11), connectors (4), core (2), files (5), newsroom (4), operator (8), store (9)
+
+`./check` runs the plans `short` of `router`, `slots`, `drops`, `audit` and `newsroom`.
+The mail and newsrooms of 4498513b and bac96f4a were last opened at bcc6e46f, by a tester. Of b664abbb's guides, only those above were run.
