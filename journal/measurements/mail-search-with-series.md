@@ -7,6 +7,7 @@ All of it is simulated, on a machine with two to four times as much load as core
 | bcc6e46f, with only the search changed | 36 | 2: [a withdrawn message was shown](../bugs/withdrawn-message-is-shown.md), and the drop was still full at the end |
 | three versions of that cure, with some seeds repeated | 274 | 3: two more ways of that bug, and one fault in the search |
 | e26dca7d: 50 `small`, 50 `full` and 50 usual, from 9700000 | 150 | 1: a slow reader. In them 613 withdrawn messages were discarded |
+| a6c3c0fe: 25 `small` and 25 `full`, from 9800000 | 50 | 0, with 205 discarded |
 
 No story lost a confirmed message, or erased one that no ack could have named.
 
