@@ -111,8 +111,11 @@ class RouterProcess:
 
     def reboot(self) -> None:
         """While it is down."""
-        for file in self.memory.iterdir():
-            file.unlink()
+        for entry in self.memory.iterdir():
+            if entry.is_dir():
+                shutil.rmtree(entry)
+            else:
+                entry.unlink()
 
     def pause(self) -> None:
         if self.process:
