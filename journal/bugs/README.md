@@ -13,8 +13,10 @@ Written by `scripts/journal-index`.
 - [A dead peer with very many messages waiting costs half a core, and some fail as `peer_full`](dead-peer-costs-half-a-core.md)
 - [A failed reply, or a failed message of a program's last run, can be shown after later ones](failed-reply-is-overtaken.md)
 - [On full cores a new stream can take 7 s to go round a failed slot](failover-is-slow-on-full-cores.md)
+- [`fetch` gets no reply while mail keeps coming, or once the credit is used up](fetch-gets-no-reply.md)
 - [Among few floodfills, a keeper serves over three times a floodfill's share of a popular address](few-keepers-carry-a-hot-key.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
+- [Many long messages to addresses that are restarting fail at once](files-to-a-restarting-peer-are-dropped.md)
 - [A floodfill whose limit leaves it no room asks its tunnels to leave](floodfill-at-its-limit-sheds-tunnels.md)
 - [Receipts fall to a quarter in the first 5 s of a surge](goodput-falls-as-a-surge-begins.md)
 - [In a surge with restarts, a tenth of ordinary messages fail where mailboxes have hosts](hosted-mailbox-in-a-surge.md)

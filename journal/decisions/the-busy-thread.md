@@ -79,3 +79,5 @@ The other seven tenths are streams, tunnels and links, which share their state. 
 
 **The rate ends before the thread is full.** From about 7,300 a second it runs for two thirds of the time, and collections take a seventh. With so little left, one pause can make the address pause and refuse its callers.
 The intervals with 19 to 23 µs of collections, against 12 to 14, are probably those with a full collection, which `HeapTrimmer` asks for whenever a large heap has grown by a quarter. Fewer would take more memory.
+
+**Later,** on eight quiet EPYC cores, a message took [127, 122 and 155 µs, against 379, 401 and 336](../measurements/cost-after-b664abbb.md#small-cases). So 110 is still missed. The growing load was not run again.

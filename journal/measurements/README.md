@@ -9,6 +9,7 @@ Written by `scripts/journal-index`.
 - [One busy machine](busy-machine.md)
 - [What real lines and the calm search found](calm-search.md)
 - [What the libraries, the name search and the pages cost](clients-and-the-cleaner.md)
+- [What the fixes after `b664abbb` cost](cost-after-b664abbb.md)
 - [What the fixes after `bac96f4a` cost](cost-after-bac96f4a.md)
 - [What the fixes after `557cbaf4` cost](cost-of-the-fixes.md)
 - [The fault search on the merged router](fault-search-after-the-merge.md)
@@ -21,6 +22,7 @@ Written by `scripts/journal-index`.
 - [Mail a day after it became facts](mail-after-facts.md)
 - [An hour of mail beside a liar and other faults](mail-beside-a-liar-for-an-hour.md)
 - [The mailbox's search, before and after facts](mail-search-on-facts.md)
+- [The search of mail, with senders that withdraw failed messages](mail-search-with-series.md)
 - [The searches of mail, the store and the newsroom, after acks began to seek](mail-search-with-small-bounds.md)
 - [Mail once its search judged the order across resends](mail-with-order-judged.md)
 - [A million devices, and 40,000 routers in the simulator](million.md)
