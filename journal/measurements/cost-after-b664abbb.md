@@ -21,7 +21,7 @@ The warm-ups were short. Messages of a router's first 90 s are [excused](../../s
 | packets, likewise | 78.9; 77.0; 83.9 | 70.2; 81.9; 87.7 |
 | median PSS, MB | 39.9; 39.5; 39.8 | 42.4; 42.1; 42.6 |
 
-In the first pair the host withheld up to 29% and 40% of the time. In the two quiet pairs, the new code's cores were 6 to 14 points fuller before the deaths. That is with the same rule for rests, so the fuller cores that were blamed on [the other rule](../decisions/who-rests.md) have another cause.
+In the first pair the host withheld up to 29% and 40% of the time. In the two quiet pairs, the new code's cores were 5 to 14 points fuller before the deaths. That is with the same rule for rests, so the fuller cores that were blamed on [the other rule](../decisions/who-rests.md) have another cause.
 
 **The goal of 2.0 s is missed.** The worst ten seconds of the quiet runs are during the deaths, and what stands in the way is [the repair after a dead tunnel](the-stops-on-crowded-machines.md#old-and-new-in-turn).
 
