@@ -47,6 +47,7 @@ Written by `scripts/journal-index`.
 - [While one host is down, another's reboot closes the group](reboot-beside-a-dead-host.md)
 - [Floodfills that restart forget that an address was lately online](restarted-floodfills-forget-their-doubt.md)
 - [Machines that return with many routers are full, and some restarts miss 45 s](returning-machines-stay-full.md)
+- [A revoked reader is told `no_capacity` in place of `not_found`](revoked-reader-gets-no-capacity.md)
 - [A revoked reader can see whether a private site is online](revoked-reader-sees-uptime.md)
 - [A router whose round trips take over 5 s is not back within 45 s of a restart](round-trips-over-five-seconds.md)
 - [Failures that were seen once, and not explained](seen-once.md)

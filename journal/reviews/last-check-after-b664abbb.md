@@ -2,9 +2,9 @@
 
     Findings: K83
 
-*2027-01-10, by a model that wrote none of the product.* Everything here ran on `025a539f`, once, and each plan on a new seed. No rule, limit or plan was changed.
+*2027-01-10, by a model that wrote none of the product.* Everything here ran on `025a539f`, once, and each plan on a new seed. No rule, limit or plan was changed. One plan broke off, and was started again.
 
-**It is of one commit, but it is partial.** In half an hour of 28 cores, it ran 34 of the harness's 87 plans, and 32 kept every row. It ran 1 of the reviews' 129 scripts. [What did not run](#not-run) is listed.
+**It is of one commit, but it is partial.** In half an hour of 28 cores, it ran 51 of the harness's 87 plans, and 44 kept every row. It ran 1 of the reviews' 129 scripts. [What did not run](#not-run) is listed.
 
 **Later changes are not covered.** The first were to mail (1969280e, 92a79118, d9ff2937), to the memory of streams (ed119265), and to a stream's first allowance (79f6ed9f).
 
@@ -25,19 +25,34 @@ Messages that were not confirmed failed explicitly, or lost their connection.
 | audit `storm` | 896053 | 92, 31 | 9,379 of 12,739 confirmed, slowest restart 9.5 s | none |
 | audit `wiped` | 896055 | 89, 15 | 8,637 of 9,498 confirmed, slowest restart 12.1 s | none |
 | bridges `firewall` | 896083 | 89, 22 |  | none |
+| drops `chat` | 896045 | 89, 5 | 4,512 of 4,757 confirmed | **R90** |
+| drops `expiry` | 896052 | 89, 4 | 2,104 of 2,214 confirmed | none |
+| drops `five-apart` | 896050 | 89, 5 | 4,372 of 4,419 confirmed | none |
+| drops `sleep` | 896046 | 90, 5 | 3,666 of 3,765 confirmed | none |
+| drops `two` | 896047 | 89, 6 | 14,403 of 14,729 confirmed | none |
 | newsroom `calendar` | 896065 | 92, 34 | 5 stories | none |
 | newsroom `desks` | 896072 | 91, 30 | 21 stories | none |
 | newsroom `hosts` | 896066 | 90, 22 | 26 stories | none |
+| powercut `mailboxes` | 896085 | 90, 8 | 10,482 confirmed | **R31** |
+| router `bridges` | 896016 | 89, 5 | 4,723 of 4,731 confirmed | none |
 | router `calm` | 896041 | 89, 20 | 22,457 of 22,504 confirmed | none |
 | router `crowd` | 896030 | 87, 10 | 15,909 of 15,937 confirmed | none |
 | router `dead-bootstrap` | 896013 | 89, 4 | 3,821 of 3,937 confirmed, slowest restart 12.9 s | none |
+| router `defaults` | 896014 | 89, 4 | 7,468 of 8,538 confirmed, slowest restart 26.3 s | none |
+| router `floodfills` | 896009 | 89, 4 | 5,548 of 6,057 confirmed | none |
 | router `freeze` | 896005 | 88, 2 | 27,797 of 29,287 confirmed | none |
+| router `full-hosts` | 896036 | 88, 6 | 8,314 of 8,932 confirmed | **R64** |
 | router `half` | 896011 | 89, 5 | 2,543 of 3,135 confirmed, slowest restart 26.9 s | none |
 | router `hostile` | 896002 | 88, 5 | 6,408 of 6,524 confirmed, slowest restart 3.6 s | none |
 | router `hot-key` | 896025 | 88, 8 | 3,392 of 3,393 confirmed | none |
 | router `long-cut` | 896032 | 88, 7 | 3,004 of 3,767 confirmed | none |
 | router `long-partition` | 896033 | 88, 6 | 3,084 of 4,019 confirmed | none |
+| router `mail` | 896020 | 89, 5 | 5,809 of 6,363 confirmed, slowest restart 7.2 s | none |
+| router `manners` | 896022 | 89, 6 | 3,834 of 4,088 confirmed, slowest restart 7.3 s | none |
+| router `nat` | 896012 | 89, 4 | 5,058 of 6,319 confirmed, slowest restart 26.9 s | none |
 | router `one-core` | 896027 | 49, 0, own cores | 7,799 of 8,211 confirmed, slowest restart 55.9 s | **R42** |
+| router `operators` | 896015 | 89, 4 | 4,594 of 4,761 confirmed, slowest restart 6.9 s | none |
+| router `partitions` | 896010 | 89, 5 | 4,879 of 5,540 confirmed | none |
 | router `pause-all` | 896007 | 89, 4 | 5,658 of 5,702 confirmed, slowest restart 9.8 s | none |
 | router `pause-vm` | 896006 | 88, 3 | 3,112 of 3,255 confirmed | none |
 | router `slow-hosts` | 896035 | 87, 5 | 3,168 of 3,370 confirmed | none |
@@ -47,9 +62,17 @@ Messages that were not confirmed failed explicitly, or lost their connection.
 | router `two-cores` | 896001 | 51, 0, own cores | 11,907 of 12,382 confirmed, slowest restart 26.3 s | none |
 | router `unlisted` | 896024 | 88, 7 | 5,457 of 6,484 confirmed, slowest restart 27.0 s | none |
 | siege `siege` | 896084 | 90, 23 |  | **R45** |
+| slots `kills` | 896042 | 89, 4 | 26,676 accepted | **R78** |
+| slots `lines` | 896043 | 89, 4 | 34,768 accepted | **R78** |
 | small `public` | 896064 | 89, 14 | 1,523 of 1,626 confirmed, slowest restart 10.4 s | none |
 | small `testnet` | 896063 | 93, 32 | 1,565 of 1,680 confirmed, slowest restart 10.3 s | none |
 
+- **R78**, in both usual plans of `slots`, is new: [a revoked reader got `no_capacity`](../bugs/revoked-reader-gets-no-capacity.md) 20 times, in place of `not_found`. It reached nothing.
+- **R64**, in `full-hosts`: a host that was restarted with a quota of 1 MiB stayed `catching_up` until it had room again, and said why. Its mailbox was read whole meanwhile.
+  The changelog now says that hosts without room do so, but the rule still asks that it serve. The rule was not changed.
+- **R31**, in `mailboxes`, was the harness's fault. Its `reboot` could not remove a folder that routers now keep in memory, so the plan broke off at its first cut.
+  The 104 messages that it called lost were confirmed in its last 4.5 s, and had not been read yet. `reboot` is mended. The same seed's second start is not judged yet.
+- **R90**, in `chat`: one chat showed 101 messages late, until 26 s. That [has been seen twice before](../bugs/seen-once.md#a-chats-backlog-again), also on busy cores, and is still untraced.
 - **R42**, in `one-core`, is [an open bug](../bugs/many-destinations-restart.md): eight addresses took 46 to 56 s.
 - **R45**, in `siege`, is [an open bug](../bugs/siege-fails-the-honest-user.md): 29 of 599 honest messages failed as `peer_full`. No reserved cell was dropped.
   One visit of 120 got other bytes than the site's. That is probably the page which SOCKS gives for a failure on port 80, but the plan keeps no bytes.
@@ -89,12 +112,12 @@ Of 23 that ran, 14 were clean. One, which was still being written, broke off bef
 
 ## Not run
 
-- router: `floodfills`, `partitions`, `nat`, `defaults`, `operators`, `bridges`, `bridged-restarts`, `clocks`, `full-disk`, `mail`, `applications`, `manners`, `short`, `isolated`, `half-nat`, `all-clocks`, `suspend-all`, `narrow`, `full-hosts`, `long-messages`, `long-and-lossy`, `twin`, `mtu`
-- slots: `kills`, `lines`, `short`
-- drops: `chat`, `sleep`, `two`, `five`, `short`, `five-apart`, `lying-host`, `expiry`
+- router: `bridged-restarts`, `clocks`, `full-disk`, `applications`, `short`, `isolated`, `half-nat`, `all-clocks`, `suspend-all`, `narrow`, `long-messages`, `long-and-lossy`, `twin`, `mtu`
+- slots: `short`
+- drops: `five`, `short`, `lying-host`
 - audit: `short`
 - newsroom: `hostile`, `load3`, `load2`, `roster`, `pages`, `short`, `hostile-of-two`, `upgrade` from bac96f4a, `upgrade` from 179b17f6, `crowd`, `power`, `rounds2`, `rounds3`, `scripted2`, `scripted3`
-- powercut: `mailboxes`, `no-sync`
+- powercut: `no-sync`
 - cost: `everyday`
 - Of the review of 4498513b, all scripts on: outside (8), stress (4)
 - Of the review of b664abbb, all scripts on: clients (16), core (5), limits (5), mail (9), newsroom (12), operator (12), outside (12), roles (2)
