@@ -5,7 +5,7 @@
     Test: verify/harness/run
     Found by: a model reviewing the journal, at bac96f4a
 
-[The last check](../reviews/last-check-after-b664abbb.md) ran 51 of the harness's 87 plans and 1 of the reviews' 129 scripts on `025a539f`, and lists the rest. Cures to mail and to streams landed after that commit.
+[The last check](../reviews/last-check-after-b664abbb.md) ran 62 of the harness's 87 plans and 24 of the reviews' 129 scripts on `025a539f`, and lists the rest. Cures to mail and to streams landed after that commit.
 The checks after [bac96f4a](../reviews/last-check-after-bac96f4a.md) and [4498513b](../reviews/last-check-after-4498513b.md) were partial too, and were each spread over several commits.
 [The lists of promises](../../verify/promises) mark over 30 rows that no plan checks, among them R73, R74 and T67 to T69.
 
