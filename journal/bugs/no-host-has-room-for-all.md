@@ -17,3 +17,5 @@ None of these has been built.
 | It takes only so much while it is alone, and new mail leaves twice that free for copies | A host would have to know which of its mail no other has, across restarts. With one host dead and the two others cut off from each other, confirmed mail would stop at that limit |
 | A closed group copies beyond its quota | It helps only where the disk has room, and lets a liar's junk take that |
 | A read of all three counts although none has caught up | Every reader would have to wait for all three, and write to all three. It has not been modelled |
+
+**A related wait.** If the host that lacks room has an empty disk, [keyed mail that an ack only passed is not erased](read-mail-keeps-hosts-full.md), and new mail gets `peer_full`. That was seen once on real processes, and has no test.

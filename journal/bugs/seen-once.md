@@ -18,6 +18,8 @@ Two runs once showed failures or long waits that nobody has explained, and two m
 | `LossWarningTest.butSuchATipRaisesNoneIfTheOtherHostCatchesUpFirst` failed with `catching_up`, on a machine with five times as much load as cores | **[Probably mended](short-wait-for-a-host-that-learns-the-view.md).** It then passed 150 runs on four busy cores. A sibling failed so once more, at ten times: in `visitWithoutTheEarlierTip`, the visit's directory was not conclusive, after 3.7 s. So the third host either had stopped serving, or was given only the brief grace |
 | [A chat took 27 s to show its backlog](../reviews/mail-and-new-clients-on-real-processes.md), against R90, in `drops chat --seed 270112` at 27d5c07bd | **Open.** Three networks shared its four cores. Alone, the same seed was kept, with smaller backlogs. Nothing came for 10 s after `open`, which fits [a wait for the third host](first-mail-waits-for-a-silent-host.md) |
 | A router ended under load and logged nothing, at bcc6e46f | **Open.** Its exit status was not kept, so it may have been a crash of the JVM or a signal. Three more runs with faults, and 117 switches of the compiler, did not repeat it |
+| 4,948 confirmed messages of a hosted mailbox were not shown before a real run ended, on a machine with three times as much load as cores | **Probably its last reader's 25 s were too short.** In two more runs of that build and seed, the reader was still working through its backlog then, but their checker crashed. In a third, with more cores and no such limit, all 14,538 were shown in order. A second reader that never acknowledged was there shown two keyed messages after later ones, which was not traced |
+| `OverdueTipTest.norIfTheJournalistWhoDeletedItHasLeft` failed once under heavy load | **Open.** Not traced |
 | A disk whose 24 saved guards are all gone | Explained and mended, as F1 |
 
 ## Later tries, at d02edcac
